@@ -55,6 +55,23 @@ linters:
             - restripe/internal/base
             - restripe/internal/rpc
             - restripe/internal/tablet
+        tablet-components:
+          list-mode: lax
+          files: ["**/internal/tablet/wire/**", "**/internal/tablet/routing/**", "**/internal/tablet/transport/**", "!$test"]
+          deny: *module
+          allow:
+            - restripe/internal/base
+            - restripe/internal/rpc
+            - restripe/internal/tablet/kv
+            - restripe/internal/tablet/latency
+            - restripe/internal/tablet/replica
+            - restripe/internal/tablet/wire
+        tablet-leaves:
+          list-mode: lax
+          files: ["**/internal/tablet/latency/**", "**/internal/tablet/pebblefs/**", "!$test"]
+          deny: *module
+          allow:
+            - restripe/internal/base
         replica:
           list-mode: lax
           files: ["**/internal/tablet/kv/**", "**/internal/tablet/replica/**", "!$test"]

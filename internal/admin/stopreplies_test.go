@@ -17,6 +17,7 @@ import (
 	"restripe/internal/metadata"
 	"restripe/internal/rpc/rpctest"
 	"restripe/internal/tablet"
+	"restripe/internal/tablet/routing"
 )
 
 // F301: a reply from before the check may be that of a killed process whose disk has since been emptied.
@@ -45,7 +46,7 @@ func TestStopCheckAcceptsNoReplyFromBeforeItsStart(t *testing.T) {
 	members := []topology.Peer{endpoint.Peer}
 	require.NoError(t, tablet.Bootstrap(t.Context(), endpoint.Client, metadata.RootTablet, members))
 	<-leaders
-	client := &Client{cluster: &mapclient.Client{Router: tablet.NewRouter(endpoint.Client, func(tablet.ID) []topology.Peer { return members })}}
+	client := &Client{cluster: &mapclient.Client{Router: routing.NewRouter(endpoint.Client, func(tablet.ID) []topology.Peer { return members })}}
 
 	var startedAt time.Time
 	// A loaded machine can make the root unavailable for a while.

@@ -11,6 +11,7 @@ import (
 	"restripe/internal/base/errkind"
 	"restripe/internal/metadata/lifecycle"
 	"restripe/internal/tablet"
+	"restripe/internal/tablet/routing"
 )
 
 // Error kinds of bucket configuration.
@@ -168,7 +169,7 @@ func recordChangeEnd(transaction *tablet.Transaction, changed Bucket) (Empty, er
 }
 
 // FinishChange returns once the configuration in bucket, a record that the root has returned, has taken effect.
-func FinishChange(ctx context.Context, router *tablet.Router, bucket Bucket) error {
+func FinishChange(ctx context.Context, router *routing.Router, bucket Bucket) error {
 	if !bucket.IsChanging {
 		return nil
 	}
@@ -182,7 +183,7 @@ func FinishChange(ctx context.Context, router *tablet.Router, bucket Bucket) err
 }
 
 // UpdateMarkers applies action in every tablet of bucket, and returns the first error after all calls have ended.
-func UpdateMarkers(ctx context.Context, router *tablet.Router, bucket Bucket, action MarkerAction) error {
+func UpdateMarkers(ctx context.Context, router *routing.Router, bucket Bucket, action MarkerAction) error {
 	request := MarkerRequest{
 		Bucket: bucket.ID, Action: action, DeletionEpoch: bucket.DeletionEpoch,
 		Name: bucket.Name, Configuration: bucket.Configuration, ConfigurationEpoch: bucket.ConfigurationEpoch,

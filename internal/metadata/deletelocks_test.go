@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/tablet"
+	"restripe/internal/tablet/routing"
 	"restripe/internal/tablet/tablettest"
 )
 
@@ -17,7 +18,7 @@ func TestWritersOfAnyTargetCannotMakeDeletionRunAgain(t *testing.T) {
 	t.Parallel()
 	const contendedDeletion tablet.Method[DeleteRequest, DeleteResponse] = "test.ContendedDeletion"
 	bucket := BucketID(NewContentID())
-	var router *tablet.Router
+	var router *routing.Router
 	var runCount atomic.Int64
 	var clients sync.WaitGroup
 	defer clients.Wait()

@@ -10,6 +10,7 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/rpc/rpctest"
 	"restripe/internal/tablet"
+	"restripe/internal/tablet/routing"
 )
 
 const largeTabletID tablet.ID = 1
@@ -33,7 +34,7 @@ func BenchmarkListingPage(b *testing.B) {
 	}
 }
 
-func startVersionedBucket(b *testing.B, keyCount, markerCount int) *tablet.Router {
+func startVersionedBucket(b *testing.B, keyCount, markerCount int) *routing.Router {
 	endpoint := rpctest.StartEndpoint(b, rpctest.NewCredentials(b), topology.Peer{ID: 1})
 	host, err := tablet.OpenHost(tablet.HostOptions{Directory: b.TempDir(), Self: endpoint.Peer, Server: endpoint.Server, Client: endpoint.Client})
 	require.NoError(b, err)
@@ -43,10 +44,10 @@ func startVersionedBucket(b *testing.B, keyCount, markerCount int) *tablet.Route
 	require.NoError(b, tablet.Bootstrap(b.Context(), endpoint.Client, largeTabletID, peers))
 	require.Eventually(b, func() bool { return host.GetLeader(largeTabletID) != nil }, time.Minute, time.Millisecond)
 	loadVersionedBucket(b, host.GetLeader(largeTabletID), keyCount, markerCount)
-	return tablet.NewRouter(endpoint.Client, func(tablet.ID) []topology.Peer { return peers })
+	return routing.NewRouter(endpoint.Client, func(tablet.ID) []topology.Peer { return peers })
 }
 
-func measureListing(b *testing.B, router *tablet.Router, method tablet.Method[ListRequest, ListPage], limit int) {
+func measureListing(b *testing.B, router *routing.Router, method tablet.Method[ListRequest, ListPage], limit int) {
 	listPage := func() {
 		page, err := method.Call(b.Context(), router, largeTabletID, ListRequest{Bucket: largeBucket, ListQuery: ListQuery{Limit: limit}})
 		require.NoError(b, err)

@@ -13,6 +13,7 @@ import (
 
 	"restripe/internal/base/budget"
 	"restripe/internal/tablet"
+	"restripe/internal/tablet/routing"
 	"restripe/internal/tablet/table"
 )
 
@@ -92,7 +93,7 @@ func releaseContent(transaction *tablet.Transaction, version Object) {
 // Outbox delivers the messages of one tablet. Its methods may run concurrently.
 type Outbox struct {
 	Leader *tablet.Leader
-	Router *tablet.Router
+	Router *routing.Router
 	// ConfirmLineage fails unless the group of Leader is the real one. A superseded group could release live contents.
 	ConfirmLineage func(context.Context) error
 }

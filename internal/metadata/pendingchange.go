@@ -9,6 +9,7 @@ import (
 
 	"restripe/internal/base/clock"
 	"restripe/internal/tablet"
+	"restripe/internal/tablet/routing"
 	"restripe/internal/tablet/table"
 )
 
@@ -17,7 +18,7 @@ const pendingChangeInterval = time.Second
 
 // FinishAbandonedChanges runs on the root's leader until ctx ends. It finishes the changes of bucket configurations whose
 // gateway has stopped, so that none takes effect much later. They cannot be undone, because some tablets may have them already.
-func FinishAbandonedChanges(ctx context.Context, leader *tablet.Leader, router *tablet.Router) {
+func FinishAbandonedChanges(ctx context.Context, leader *tablet.Leader, router *routing.Router) {
 	var previousVersions map[string]uint64
 	clock.RunPeriodically(ctx, "finish changes of bucket configurations", pendingChangeInterval, func(ctx context.Context) error {
 		versions, err := runWithBucketIndexes(ctx, leader, func() (map[string]uint64, error) {
@@ -47,7 +48,7 @@ func listPendingChanges(reader tablet.Reader) (map[string]uint64, error) {
 	})
 }
 
-func finishChangeByName(ctx context.Context, router *tablet.Router, name string) error {
+func finishChangeByName(ctx context.Context, router *routing.Router, name string) error {
 	bucket, err := GetBucket.Call(ctx, router, RootTablet, name)
 	if err != nil {
 		return err

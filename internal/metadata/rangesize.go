@@ -6,6 +6,7 @@ import (
 
 	"restripe/internal/base/budget"
 	"restripe/internal/tablet"
+	"restripe/internal/tablet/routing"
 	"restripe/internal/tablet/table"
 )
 
@@ -37,7 +38,7 @@ func measureLeadingKeys(reader tablet.Reader, request measurementRequest) (resul
 // SelectKeysByCount returns the first of keys that have about recordCount records in a tablet, which must be positive,
 // or all keys if they have fewer. It also returns the number of their records.
 func SelectKeysByCount(
-	ctx context.Context, router *tablet.Router, id tablet.ID, bucket BucketID, keys KeyRange, recordCount int64,
+	ctx context.Context, router *routing.Router, id tablet.ID, bucket BucketID, keys KeyRange, recordCount int64,
 ) (selected KeyRange, selectedCount int64, err error) {
 	for remaining := keys; ; {
 		// Both the current and the noncurrent versions can reach the limit.

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"restripe/internal/tablet"
+	"restripe/internal/tablet/routing"
 )
 
 // prepareDestination is a method of object tablets.
@@ -32,7 +33,7 @@ func (state TransferState) newDestinationRequest() destinationRequest {
 
 // PrepareDestination precedes each BeginBatch. It fails with errkind.NoSpace if the destination may not grow. Keys thus
 // stop being served only just after their destination has answered.
-func PrepareDestination(ctx context.Context, router *tablet.Router, state TransferState) error {
+func PrepareDestination(ctx context.Context, router *routing.Router, state TransferState) error {
 	if err := state.checkBatchAllowed(); err != nil {
 		return err
 	}

@@ -18,6 +18,7 @@ import (
 	"restripe/internal/rpc"
 	"restripe/internal/rpc/rpctest"
 	"restripe/internal/tablet"
+	"restripe/internal/tablet/routing"
 )
 
 // A method that is added to the exceptions of getAuditMode must be added here too, with its reason.
@@ -70,7 +71,7 @@ func TestNewMethodGetsOneEventPerSuccessfulCall(t *testing.T) {
 	for _, id := range []tablet.ID{metadata.RootTablet, otherTablet} {
 		require.NoError(t, tablet.Bootstrap(t.Context(), endpoint.Client, id, []topology.Peer{endpoint.Peer}))
 	}
-	router := tablet.NewRouter(endpoint.Client, func(tablet.ID) []topology.Peer { return []topology.Peer{endpoint.Peer} })
+	router := routing.NewRouter(endpoint.Client, func(tablet.ID) []topology.Peer { return []topology.Peer{endpoint.Peer} })
 
 	const method tablet.Method[string, uint64] = "test.Change"
 	changeKey, headKey := []byte("change"), []byte{0xe1}

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"restripe/internal/rpc"
+	"restripe/internal/tablet/wire"
 )
 
 // Call is a request as an Auditor sees it.
@@ -30,7 +31,7 @@ type (
 )
 
 // selectAuditedCaller returns the process that has made request, or nil if the call is not audited.
-func (host *Host) selectAuditedCaller(ctx context.Context, request callRequest) *rpc.Caller {
+func (host *Host) selectAuditedCaller(ctx context.Context, request wire.CallRequest) *rpc.Caller {
 	if host.options.Auditor == nil {
 		return nil
 	}

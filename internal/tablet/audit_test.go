@@ -9,6 +9,7 @@ import (
 
 	"restripe/internal/base/codec"
 	"restripe/internal/rpc"
+	"restripe/internal/tablet/wire"
 )
 
 // callerAuditor passes on the caller of each call of getCountMethod.
@@ -39,11 +40,11 @@ func TestRelayedCallIsAuditedWithItsFirstCaller(t *testing.T) {
 	requireTrue(c, fillMethod, fillRequest{Key: "key"})
 	// Only the leader runs the handler, so each member is the destination in turn.
 	for index, deadline := 0, time.Now().Add(time.Minute); time.Now().Before(deadline); index++ {
-		request := callRequest{
-			Format: wireFormat, Tablet: testTablet, Method: string(getCountMethod), Body: codec.Encode("key"),
+		request := wire.CallRequest{
+			Format: wire.Format, Tablet: testTablet, Method: string(getCountMethod), Body: codec.Encode("key"),
 			Request: RequestID{BaseIndex: 1}, RelayTo: c.peers[(index+1)%3].ID, Caller: &rpc.Caller{Name: "forged"},
 		}
-		_, err := callMethod.Call(t.Context(), c.client, c.peers[index%3], request)
+		_, err := wire.CallMethod.Call(t.Context(), c.client, c.peers[index%3], request)
 		require.NoError(t, err)
 		if firstHop := <-firstHops; len(auditor.callers) > 0 {
 			require.Equal(t, firstHop, <-auditor.callers)

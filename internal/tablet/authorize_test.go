@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/base/errkind"
+	"restripe/internal/tablet/wire"
 )
 
 func TestCallIsAuthorizedAtEachHop(t *testing.T) {
@@ -25,8 +26,8 @@ func TestCallIsAuthorizedAtEachHop(t *testing.T) {
 	require.ErrorIs(t, err, errDirect)
 
 	for method, expected := range map[Method[string, int64]]error{incrementMethod: errDirect, getCountMethod: errRelayed} {
-		request := callRequest{Format: wireFormat, Tablet: testTablet, Method: string(method), RelayTo: c.peers[1].ID}
-		reply, err := callMethod.Call(t.Context(), c.client, c.peers[0], request)
+		request := wire.CallRequest{Format: wire.Format, Tablet: testTablet, Method: string(method), RelayTo: c.peers[1].ID}
+		reply, err := wire.CallMethod.Call(t.Context(), c.client, c.peers[0], request)
 		require.NoError(t, err)
 		require.ErrorIs(t, reply.Error.DecodeError(), expected)
 	}

@@ -13,6 +13,7 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/rpc"
 	"restripe/internal/tablet/replica"
+	"restripe/internal/tablet/wire"
 )
 
 const bootstrapTimeout = 30 * time.Second
@@ -38,7 +39,7 @@ func BootstrapInEpoch(ctx context.Context, client *rpc.Client, id ID, members []
 	if err := checkMembers(members); err != nil {
 		return err
 	}
-	request := bootstrapRequest{Format: wireFormat, Tablet: id, Members: slices.Clone(members), RestoreEpoch: restoreEpoch}
+	request := bootstrapRequest{Format: wire.Format, Tablet: id, Members: slices.Clone(members), RestoreEpoch: restoreEpoch}
 	results := make(chan error, len(members))
 	for _, member := range members {
 		go func() {
@@ -90,7 +91,7 @@ func checkMembers(members []topology.Peer) error {
 }
 
 func (host *Host) receiveBootstrap(_ context.Context, request bootstrapRequest) (struct{}, error) {
-	if err := errors.Join(checkWireFormat(request.Format), checkMembers(request.Members), host.checkRestoreEpoch(request.RestoreEpoch)); err != nil {
+	if err := errors.Join(wire.CheckFormat(request.Format), checkMembers(request.Members), host.checkRestoreEpoch(request.RestoreEpoch)); err != nil {
 		return struct{}{}, err
 	}
 	d, err := host.getOrStartDriver(request.Tablet)

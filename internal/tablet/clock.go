@@ -12,6 +12,7 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/rpc"
 	"restripe/internal/tablet/replica"
+	"restripe/internal/tablet/wire"
 )
 
 // A host keeps the cluster time for all of its replicas: the median of the wall clocks of one tablet's members.
@@ -24,12 +25,13 @@ const (
 	followerSampleInterval = 20 * time.Second
 	// clockRetryInterval applies while a transaction waits for a round, or the host leads a tablet and has no time.
 	clockRetryInterval = 50 * time.Millisecond
+	clockCallTimeout   = 2 * time.Second
 	// minClockCount is the number of clocks up to which other nodes are added to the members of a small tablet.
 	minClockCount = 5
 )
 
 // clockMethod returns the wall time of a node.
-const clockMethod rpc.Method[clockRequest, wallClock] = "tablet.clock"
+const clockMethod rpc.Method[clockRequest, wire.WallClock] = "tablet.clock"
 
 type clockRequest struct {
 	Format uint8 `cbor:"1,keyasint"`
@@ -37,16 +39,13 @@ type clockRequest struct {
 
 // HandleClockRequests lets hosts read the wall clock of a node. OpenHost calls it for a node that has a Host.
 func HandleClockRequests(server *rpc.Server) {
-	clockMethod.Handle(server, func(_ context.Context, request clockRequest) (wallClock, error) {
-		return readWallClock(), checkWireFormat(request.Format)
+	clockMethod.Handle(server, func(_ context.Context, request clockRequest) (wire.WallClock, error) {
+		return wire.ReadWallClock(), wire.CheckFormat(request.Format)
 	})
 }
 
 // GetClock returns the cluster time of the leader's host. It has no time until a quorum has answered that host once.
 func (leader *Leader) GetClock() *clock.Shared { return leader.driver.host.clock }
-
-// GetClock returns the cluster time as the leaders have reported it. It has no time before the first answer.
-func (router *Router) GetClock() *clock.Shared { return router.clock }
 
 // GetTime returns the cluster time, which is the same throughout one run of the transaction's function. If that time
 // is unconfirmed, or zero because the host has none yet, Update discards the run and repeats it after a quorum has confirmed the time.
@@ -116,7 +115,7 @@ func (host *Host) listClockPeers(membership replica.Membership) ([]topology.Peer
 	if len(peers)+1 >= minClockCount || host.options.ListClockWitnesses == nil {
 		return peers, nil
 	}
-	ctx, cancel := context.WithTimeout(host.ctx, probeTimeout)
+	ctx, cancel := context.WithTimeout(host.ctx, clockCallTimeout)
 	defer cancel()
 	witnesses, err := host.options.ListClockWitnesses(ctx)
 	for _, witness := range witnesses {
@@ -179,7 +178,7 @@ func (host *Host) listMachineWitnesses() (map[clock.MachineID]topology.Peer, err
 	if host.options.ListMachineWitnesses == nil {
 		return map[clock.MachineID]topology.Peer{}, nil
 	}
-	ctx, cancel := context.WithTimeout(host.ctx, probeTimeout)
+	ctx, cancel := context.WithTimeout(host.ctx, clockCallTimeout)
 	defer cancel()
 	return host.options.ListMachineWitnesses(ctx)
 }
@@ -190,7 +189,7 @@ func (host *Host) startClockReads(
 ) {
 	for _, peer := range peers {
 		go func() {
-			ctx, cancel := context.WithTimeout(roundCtx, probeTimeout)
+			ctx, cancel := context.WithTimeout(roundCtx, clockCallTimeout)
 			defer cancel()
 			reading, err := host.readClock(ctx, peer)
 			results <- clockResult{node: peer.ID, isWitness: areWitnesses, reading: reading, err: err}
@@ -205,9 +204,9 @@ func (host *Host) readClock(roundCtx context.Context, peer topology.Peer) (clock
 		return clock.Reading{}, err
 	}
 	defer release()
-	ctx, cancel := context.WithTimeout(qos.WithClass(host.ctx, qos.ClassControl), probeTimeout)
+	ctx, cancel := context.WithTimeout(qos.WithClass(host.ctx, qos.ClassControl), clockCallTimeout)
 	defer cancel()
 	sentAt := time.Now()
-	reply, err := clockMethod.Call(ctx, host.options.Client, host.resolvePeer(peer), clockRequest{Format: wireFormat})
+	reply, err := clockMethod.Call(ctx, host.options.Client, host.transport.ResolvePeer(peer), clockRequest{Format: wire.Format})
 	return clock.Reading{WallTime: time.UnixMicro(reply.UnixMicroseconds), SentAt: sentAt, ReceivedAt: time.Now(), Machine: reply.Machine}, err
 }

@@ -13,6 +13,8 @@ import (
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/topology"
 	"restripe/internal/rpc/rpctest"
+	"restripe/internal/tablet/routing"
+	"restripe/internal/tablet/wire"
 )
 
 const readTimeMethod Method[struct{}, time.Time] = "test.ReadTime"
@@ -21,17 +23,17 @@ func readTime(ctx context.Context, leader *Leader, id RequestID, _ struct{}) (ti
 	return Update(ctx, leader, id, "", func(transaction *Transaction) (time.Time, error) { return transaction.GetTime(), nil })
 }
 
-func newRemoteClock(wallTime time.Time) wallClock {
-	return wallClock{UnixMicroseconds: wallTime.UnixMicro(), Machine: clock.GetMachineID() + 1}
+func newRemoteClock(wallTime time.Time) wire.WallClock {
+	return wire.WallClock{UnixMicroseconds: wallTime.UnixMicro(), Machine: clock.GetMachineID() + 1}
 }
 
 // startMemberWithWitnesses starts the only member of tablet 1, and a witness on each of two other machines.
-func startMemberWithWitnesses(t *testing.T, readWitnessTime func(index int32) (time.Time, error)) (*Host, *Router) {
+func startMemberWithWitnesses(t *testing.T, readWitnessTime func(index int32) (time.Time, error)) (*Host, *routing.Router) {
 	credentials := rpctest.NewCredentials(t)
 	var witnesses []topology.Peer
 	for index := range int32(2) {
 		witness := rpctest.StartEndpoint(t, credentials, topology.Peer{ID: topology.NodeID(2 + index)})
-		clockMethod.Handle(witness.Server, func(context.Context, clockRequest) (wallClock, error) {
+		clockMethod.Handle(witness.Server, func(context.Context, clockRequest) (wire.WallClock, error) {
 			wallTime, err := readWitnessTime(index)
 			reply := newRemoteClock(wallTime)
 			reply.Machine += clock.MachineID(index)
@@ -49,7 +51,7 @@ func startMemberWithWitnesses(t *testing.T, readWitnessTime func(index int32) (t
 	readTimeMethod.Handle(host, readTime)
 	require.NoError(t, Bootstrap(t.Context(), member.Client, 1, []topology.Peer{member.Peer}))
 	require.Eventually(t, func() bool { return host.GetLeader(1) != nil }, time.Minute, time.Millisecond)
-	return host, NewRouter(member.Client, func(ID) []topology.Peer { return []topology.Peer{member.Peer} })
+	return host, routing.NewRouter(member.Client, func(ID) []topology.Peer { return []topology.Peer{member.Peer} })
 }
 
 // The witnesses are a year ahead, so the only member has the wrong clock.

@@ -3,6 +3,7 @@ package tablet
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -21,6 +22,7 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/rpc"
 	"restripe/internal/rpc/rpctest"
+	"restripe/internal/tablet/routing"
 	"restripe/internal/tablet/vfstest"
 )
 
@@ -114,7 +116,7 @@ type testCluster struct {
 	credentials *rpc.Credentials
 	options     HostOptions
 	client      *rpc.Client
-	router      *Router
+	router      *routing.Router
 	nodes       []*testNode
 	peers       []topology.Peer
 }
@@ -134,7 +136,7 @@ func startCluster(t testing.TB, nodeCount, memberCount int, options HostOptions)
 		c.startNode(node)
 		c.nodes, c.peers = append(c.nodes, node), append(c.peers, node.peer)
 	}
-	c.router = NewRouter(c.client, func(ID) []topology.Peer { return c.peers })
+	c.router = routing.NewRouter(c.client, c.listCandidates)
 	require.NoError(t, BootstrapInEpoch(t.Context(), c.client, testTablet, c.peers[:memberCount], (&Host{options: options}).getRestoreEpoch()))
 	return c
 }
@@ -256,4 +258,14 @@ func (c *testCluster) incrementRange(key string, first, last int64) {
 	for count := first; count <= last; count++ {
 		c.requireCall(incrementMethod, key, count)
 	}
+}
+
+func (c *testCluster) listCandidates(ID) []topology.Peer { return c.peers }
+
+// newInformedRouter returns a router that knows the leader and the members, and has neither a time nor a round trip.
+func (c *testCluster) newInformedRouter() *routing.Router {
+	router, errFound := routing.NewRouter(c.client, c.listCandidates), errors.New("the leader has been found")
+	_, err := getCountMethod.Call(routing.WithAttemptCheck(c.t.Context(), func() error { return errFound }), router, testTablet, "")
+	assert.ErrorIs(c.t, err, errFound)
+	return router
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/base/topology"
+	"restripe/internal/tablet/routing"
 )
 
 // declareLost sends each of running a declaration that names lost.
@@ -21,15 +22,6 @@ func (c *testCluster) declareLost(running, lost []*testNode) {
 	}
 }
 
-func TestOutageNamesTheVotersThatARecoveryAwaits(t *testing.T) {
-	states := []probeState{refusingMember, pausedMember, answeringMember, answeringMember, answeringMember, answeringMember, answeringMember}
-	// Member 3 answers the router, so its absence from this older reply is over.
-	states[4].absentVoters = []topology.Peer{{ID: 2, Address: "b:1"}, {ID: 1, Address: "a:1"}, {ID: 3, Address: "c:1"}}
-	r := newProbedRoute(states...)
-	require.InDelta(t, noQuorumTimeout, measureOutageDelay(r), float64(probeInterval))
-	require.Contains(t, r.outage.cause, "`restripe node declare-lost a:1 b:1 --risk-losing-writes`")
-}
-
 func TestRouterFindsTheLeaderThroughAFormerMember(t *testing.T) {
 	t.Parallel()
 	var recorded atomic.Pointer[Membership]
@@ -40,6 +32,6 @@ func TestRouterFindsTheLeaderThroughAFormerMember(t *testing.T) {
 	_, leader := c.waitForLeader()
 	recorded.Store(new(leader.GetMembership()))
 	waitUntil(t, "the former member has deleted its replica", func() bool { return len(c.nodes[0].host.ListTablets()) == 0 })
-	c.router = NewRouter(c.client, func(ID) []topology.Peer { return []topology.Peer{{Address: c.peers[0].Address}} })
+	c.router = routing.NewRouter(c.client, func(ID) []topology.Peer { return []topology.Peer{{Address: c.peers[0].Address}} })
 	c.requireCall(incrementMethod, "key", 2)
 }

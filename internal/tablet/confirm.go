@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"restripe/internal/base/topology"
+	"restripe/internal/tablet/latency"
 	"restripe/internal/tablet/replica"
 )
 
@@ -27,13 +28,13 @@ type readConfirmer struct {
 	// repeatTimer runs while a round is in flight. startedAt is zero at all other times.
 	repeatTimer *time.Timer
 	startedAt   time.Time
-	roundTrip   roundTripEstimate
+	roundTrip   latency.Estimate
 }
 
 func newReadConfirmer(d *driver) *readConfirmer {
 	reads := &readConfirmer{
 		driver: d, confirmer: replica.NewReadConfirmer(d.host.options.Self.ID, d.status.Load()),
-		roundTrip: roundTripEstimate{minTimeout: replica.ReadRepeatDelay, maxTimeout: replica.TickInterval},
+		roundTrip: latency.Estimate{MinTimeout: replica.ReadRepeatDelay, MaxTimeout: replica.TickInterval},
 	}
 	reads.repeatTimer = time.AfterFunc(time.Hour, reads.repeatRequest)
 	reads.repeatTimer.Stop()
@@ -51,7 +52,7 @@ func (reads *readConfirmer) runStep(step func() replica.ConfirmerOutput) {
 	reads.updateTimer(output.IsRoundStarted)
 	reads.mutex.Unlock()
 	for _, envelope := range output.Envelopes {
-		reads.driver.host.sendMessage(reads.driver.id, envelope)
+		reads.driver.sendMessage(envelope)
 	}
 	for _, complete := range output.Completions {
 		complete()
@@ -61,13 +62,13 @@ func (reads *readConfirmer) runStep(step func() replica.ConfirmerOutput) {
 func (reads *readConfirmer) updateTimer(isRoundStarted bool) {
 	if !reads.startedAt.IsZero() && (isRoundStarted || !reads.confirmer.IsConfirming()) {
 		reads.repeatTimer.Stop()
-		reads.roundTrip.addSample(time.Since(reads.startedAt))
-		reads.confirmer.SetSpareCount(min(int(reads.roundTrip.mean/spareRoundTrip), maxSpareCount))
+		reads.roundTrip.AddSample(time.Since(reads.startedAt))
+		reads.confirmer.SetSpareCount(min(int(reads.roundTrip.GetMean()/spareRoundTrip), maxSpareCount))
 		reads.startedAt = time.Time{}
 	}
 	if isRoundStarted && reads.confirmer.IsConfirming() {
 		reads.startedAt = time.Now()
-		reads.repeatTimer.Reset(reads.roundTrip.getTimeout())
+		reads.repeatTimer.Reset(reads.roundTrip.GetTimeout())
 	}
 }
 
@@ -108,7 +109,7 @@ func (d *driver) receiveConfirmation(from topology.Peer, confirmation replica.Co
 	}
 	if !confirmation.IsResponse {
 		if response, isConfirmed := d.status.Load().AnswerConfirmation(confirmation); isConfirmed {
-			d.host.sendMessage(d.id, replica.Envelope{To: from, Message: response})
+			d.sendMessage(replica.Envelope{To: from, Message: response})
 		}
 	} else if leader := d.leader.Load(); leader != nil {
 		reads := leader.reads

@@ -11,6 +11,8 @@ import (
 
 	"restripe/internal/base/clock"
 	"restripe/internal/base/codec"
+	"restripe/internal/tablet/routing"
+	"restripe/internal/tablet/wire"
 )
 
 // shiftClock moves a clock that has a time forward by offset, or gives one without a time that offset from the wall time.
@@ -20,12 +22,12 @@ func shiftClock(shared *clock.Shared, offset time.Duration) {
 	shared.ApplyReading(reading)
 }
 
-func (c *testCluster) sendIncrement(id RequestID, deadline time.Time) callReply {
-	request := callRequest{
-		Format: wireFormat, Tablet: testTablet, Method: string(incrementMethod), Body: codec.Encode("key"),
-		Request: id, Deadline: attemptDeadline(deadline.UnixMicro()),
+func (c *testCluster) sendIncrement(id RequestID, deadline time.Time) wire.CallReply {
+	request := wire.CallRequest{
+		Format: wire.Format, Tablet: testTablet, Method: string(incrementMethod), Body: codec.Encode("key"),
+		Request: id, Deadline: wire.Deadline(deadline.UnixMicro()),
 	}
-	reply, err := callMethod.Call(c.t.Context(), c.client, c.peers[0], request)
+	reply, err := wire.CallMethod.Call(c.t.Context(), c.client, c.peers[0], request)
 	require.NoError(c.t, err)
 	return reply
 }
@@ -35,11 +37,11 @@ func TestLateAttemptHasNoEffectAndFindsAStoredOutcome(t *testing.T) {
 	c := startCluster(t, 1, 1, HostOptions{})
 	c.incrementRange("key", 1, 1)
 	id := RequestID{BaseIndex: 1}
-	require.Equal(t, dispositionLate, c.sendIncrement(id, time.Now().Add(-time.Second)).Disposition)
+	require.Equal(t, wire.DispositionLate, c.sendIncrement(id, time.Now().Add(-time.Second)).Disposition)
 	c.requireCall(getCountMethod, "key", 1)
 	for _, deadline := range []time.Time{time.Now().Add(time.Hour), time.Now().Add(-time.Second)} {
 		reply := c.sendIncrement(id, deadline)
-		require.Equal(t, dispositionAnswered, reply.Disposition)
+		require.Equal(t, wire.DispositionAnswered, reply.Disposition)
 		require.Equal(t, codec.Encode(2), reply.Body)
 	}
 	c.requireCall(getCountMethod, "key", 2)
@@ -50,7 +52,7 @@ func TestDeadlineThatPassesAfterTheTransactionPreventsItsProposal(t *testing.T) 
 	c := startCluster(t, 1, 1, HostOptions{})
 	_, leader := c.waitForLeader()
 	deadline := time.Now().Add(300 * time.Millisecond)
-	ctx := context.WithValue(t.Context(), deadlineKey{}, attemptDeadline(deadline.UnixMicro()))
+	ctx := context.WithValue(t.Context(), deadlineKey{}, wire.Deadline(deadline.UnixMicro()))
 	_, err := Update(ctx, leader, RequestID{BaseIndex: 1}, "", func(transaction *Transaction) (bool, error) {
 		transaction.Add([]byte("key"), 1)
 		return true, leader.submitAction(ctx, func() { time.Sleep(time.Until(deadline) + 50*time.Millisecond) })
@@ -66,19 +68,19 @@ func TestLateAttemptIsRepeatedOnlyWhileItsCallerWaits(t *testing.T) {
 	c.waitForLeader()
 	errDisconnected := errors.New("the client has disconnected")
 	var attemptCount atomic.Int32
-	ctx := WithAttemptCheck(t.Context(), func() error {
+	ctx := routing.WithAttemptCheck(t.Context(), func() error {
 		if attemptCount.Add(1) > 1 {
 			return errDisconnected
 		}
 		return nil
 	})
-	shiftClock(c.router.clock, -time.Minute)
+	shiftClock(c.router.GetClock(), -time.Minute)
 	_, err := incrementMethod.Call(ctx, c.router, testTablet, "key")
 	require.ErrorIs(t, err, errDisconnected)
 	c.requireCall(getCountMethod, "key", 0)
 
-	c.router = NewRouter(c.client, c.router.listCandidates)
-	shiftClock(c.router.clock, -time.Minute)
+	c.router = routing.NewRouter(c.client, c.listCandidates)
+	shiftClock(c.router.GetClock(), -time.Minute)
 	c.requireCall(incrementMethod, "key", 1)
 }
 
@@ -101,11 +103,10 @@ func TestReadIsCheckedAgainIfItsAnswerShowsThatTheTimeWasBehind(t *testing.T) {
 	errExpiredSignature, expiresAt := errors.New("the signature has expired"), time.Now().Add(-time.Minute)
 	for _, isQuorumRead := range []bool{false, true} {
 		isLeaderSilent.Store(isQuorumRead)
-		router := NewRouter(c.client, c.router.listCandidates)
-		router.getRoute(testTablet).membership.Peers = c.peers
-		shiftClock(router.clock, -time.Hour)
-		ctx := WithAttemptCheck(t.Context(), func() error {
-			if router.clock.GetTime().After(expiresAt) {
+		router := c.newInformedRouter()
+		shiftClock(router.GetClock(), -time.Hour)
+		ctx := routing.WithAttemptCheck(t.Context(), func() error {
+			if router.GetClock().GetTime().After(expiresAt) {
 				return errExpiredSignature
 			}
 			return nil

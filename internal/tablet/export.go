@@ -8,6 +8,7 @@ import (
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/topology"
 	"restripe/internal/rpc"
+	"restripe/internal/tablet/wire"
 )
 
 const exportMethod rpc.Method[exportRequest, struct{}] = "tablet.export"
@@ -26,7 +27,7 @@ type Record struct {
 // ExportRecords writes one linearizable snapshot of a tablet to output, in key order. It fails with
 // errkind.Unavailable unless leader leads the tablet.
 func ExportRecords(ctx context.Context, client *rpc.Client, leader topology.Peer, id ID, output io.Writer) error {
-	_, err := exportMethod.CallStream(ctx, client, leader, exportRequest{wireFormat, id}, nil, func(_ struct{}, payload io.Reader) error {
+	_, err := exportMethod.CallStream(ctx, client, leader, exportRequest{wire.Format, id}, nil, func(_ struct{}, payload io.Reader) error {
 		_, err := io.Copy(output, payload)
 		return err
 	})
@@ -39,7 +40,7 @@ func ReadExport(input io.Reader, visit func(Record) error) error {
 }
 
 func (host *Host) receiveExport(ctx context.Context, request exportRequest, _ io.Reader, respond rpc.Responder[struct{}]) error {
-	if err := checkWireFormat(request.Format); err != nil {
+	if err := wire.CheckFormat(request.Format); err != nil {
 		return err
 	}
 	var leader *Leader
@@ -69,13 +70,13 @@ func (host *Host) receiveExport(ctx context.Context, request exportRequest, _ io
 func writeExport(output io.Writer, state Reader) error {
 	writer := bufio.NewWriterSize(output, snapshotBufferBytes)
 	err := state.Scan(nil, nil, func(key, value []byte, _ uint64) (bool, error) {
-		_, err := writer.Write(appendFrame(appendFrame(writer.AvailableBuffer(), key), value))
+		_, err := writer.Write(wire.AppendFrame(wire.AppendFrame(writer.AvailableBuffer(), key), value))
 		return true, err
 	})
 	if err != nil {
 		return err
 	}
-	_, _ = writer.Write(appendFrame(nil, nil)) // Flush returns the error.
+	_, _ = writer.Write(wire.AppendFrame(nil, nil)) // Flush returns the error.
 	return writer.Flush()
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/topology"
+	"restripe/internal/tablet/wire"
 )
 
 func TestUnknownDiskFormatAndForeignDiskAreRefused(t *testing.T) {
@@ -28,11 +29,10 @@ func TestUnknownDiskFormatAndForeignDiskAreRefused(t *testing.T) {
 func TestUnknownWireFormatIsRefused(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, 1, HostOptions{})
-	_, callErr := callMethod.Call(t.Context(), c.client, c.peers[0], callRequest{Format: 5})
-	_, messagesErr := messagesMethod.Call(t.Context(), c.client, c.peers[0], messagesRequest{Format: 5})
+	_, callErr := wire.CallMethod.Call(t.Context(), c.client, c.peers[0], wire.CallRequest{Format: 5})
 	_, snapshotErr := snapshotMethod.Call(t.Context(), c.client, c.peers[0], snapshotRequest{Format: 5})
 	_, bootstrapErr := bootstrapMethod.Call(t.Context(), c.client, c.peers[0], bootstrapRequest{Format: 5, Members: c.peers})
-	for _, err := range []error{callErr, messagesErr, snapshotErr, bootstrapErr} {
+	for _, err := range []error{callErr, snapshotErr, bootstrapErr} {
 		require.ErrorContains(t, err, "wire format 5 is unknown")
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/rpc"
+	"restripe/internal/tablet/routing"
 )
 
 // maxDeliveredWriteBytes exceeds a TLS handshake message.
@@ -48,7 +49,7 @@ func TestCallIsRelayedAroundALinkThatDropsLargePackets(t *testing.T) {
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 	defer cancel()
-	count, err := incrementMethod.Call(ctx, NewRouter(client, c.router.listCandidates), testTablet, strings.Repeat("k", 60_000))
+	count, err := incrementMethod.Call(ctx, routing.NewRouter(client, c.listCandidates), testTablet, strings.Repeat("k", 60_000))
 	require.NoError(t, err)
 	require.EqualValues(t, 1, count)
 }

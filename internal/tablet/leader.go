@@ -12,6 +12,7 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/tablet/kv"
 	"restripe/internal/tablet/replica"
+	"restripe/internal/tablet/transport"
 )
 
 // ErrLeadershipLost is the kind of error that a Leader returns once its leadership has ended. An
@@ -19,7 +20,7 @@ import (
 const ErrLeadershipLost errkind.Kind = "leadership lost"
 
 // maxProposedBytes bounds the commands that are proposed and not yet applied. Each counts as at
-// least messageOverheadBytes.
+// least transport.MessageOverheadBytes.
 const maxProposedBytes = 4 * MaxBatchBytes
 
 // Member is a leader's view of one member of its tablet.
@@ -105,7 +106,7 @@ func (leader *Leader) ChangeMembers(ctx context.Context, desired []topology.Peer
 // TransferLeadership starts a handover to the voter successor. It does not wait for the result.
 func (leader *Leader) TransferLeadership(ctx context.Context, successor topology.NodeID) error {
 	return leader.submitAction(ctx, func() {
-		leader.driver.delayedAppends.expediteAll()
+		leader.driver.delayedAppends.ExpediteAll()
 		leader.driver.replica.TransferLeadership(successor)
 	})
 }
@@ -178,7 +179,7 @@ func (leader *Leader) proposeCommand(ctx context.Context, command *kv.Command, r
 		return kv.Result{}, errkind.Invalid.Errorf(
 			"transaction of %d bytes exceeds the limit of %d", size, MaxBatchBytes)
 	}
-	weight := int64(size + messageOverheadBytes)
+	weight := int64(size + transport.MessageOverheadBytes)
 	if err := leader.proposedBytes.Acquire(ctx, weight); err != nil {
 		release()
 		return kv.Result{}, leader.explainError(err)

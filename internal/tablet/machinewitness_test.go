@@ -14,6 +14,7 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/rpc/rpctest"
 	"restripe/internal/tablet/replica"
+	"restripe/internal/tablet/wire"
 )
 
 // startHostWithMachines starts a host on machine 0, the other voters of its membership, and a witness on each machine.
@@ -27,12 +28,12 @@ func startHostWithMachines(
 	startClock := func(machine clock.MachineID, readTime func(clock.MachineID) (time.Time, bool)) topology.Peer {
 		lastID++
 		endpoint := rpctest.StartEndpoint(t, credentials, topology.Peer{ID: lastID})
-		clockMethod.Handle(endpoint.Server, func(context.Context, clockRequest) (wallClock, error) {
+		clockMethod.Handle(endpoint.Server, func(context.Context, clockRequest) (wire.WallClock, error) {
 			now, isUp := readTime(machine)
 			if !isUp {
-				return wallClock{}, errkind.Unavailable.Errorf("the witness is down")
+				return wire.WallClock{}, errkind.Unavailable.Errorf("the witness is down")
 			}
-			return wallClock{UnixMicroseconds: now.UnixMicro(), Machine: clock.GetMachineID() + machine}, nil
+			return wire.WallClock{UnixMicroseconds: now.UnixMicro(), Machine: clock.GetMachineID() + machine}, nil
 		})
 		return endpoint.Peer
 	}

@@ -8,6 +8,7 @@ import (
 
 	"restripe/internal/base/topology"
 	"restripe/internal/rpc/rpctest"
+	"restripe/internal/tablet/routing"
 )
 
 func TestColdStartAtNewAddressesDoesNotWaitForEmptiedServers(t *testing.T) {
@@ -34,6 +35,6 @@ func TestColdStartAtNewAddressesDoesNotWaitForEmptiedServers(t *testing.T) {
 		c.startHost(node)
 	}
 	c.waitForLeader()
-	c.router = NewRouter(c.client, func(ID) []topology.Peer { return seeds })
+	c.router = routing.NewRouter(c.client, func(ID) []topology.Peer { return seeds })
 	c.incrementRange("key", 2, 2)
 }

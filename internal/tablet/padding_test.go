@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/base/topology"
+	"restripe/internal/tablet/wire"
 )
 
 // startTruncatingProxy returns peer with the address of a proxy that forwards only byteCount bytes of its replies.
@@ -33,14 +34,14 @@ func TestHostThatCannotSendLargeRepliesIsNoSuccessor(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 2, 2, HostOptions{})
 	host, peer := c.nodes[0].host, c.nodes[1].host.options.Self
-	paddedRequest := loadRequest{Format: wireFormat, NeedsPadding: true}
+	paddedRequest := loadRequest{Format: wire.Format, NeedsPadding: true}
 	_, err := loadMethod.Call(t.Context(), host.options.Client, peer, paddedRequest)
 	require.NoError(t, err)
 	// On a loaded machine, a call can exceed loadCallTimeout.
 	require.Eventually(t, func() bool { return host.balancer.canSendLargePackets(t.Context(), peer) }, time.Minute, time.Millisecond)
 
 	truncated := startTruncatingProxy(t, peer, 9000)
-	_, err = loadMethod.Call(t.Context(), host.options.Client, truncated, loadRequest{Format: wireFormat})
+	_, err = loadMethod.Call(t.Context(), host.options.Client, truncated, loadRequest{Format: wire.Format})
 	require.NoError(t, err)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()

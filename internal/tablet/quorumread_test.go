@@ -4,13 +4,11 @@ import (
 	"context"
 	"errors"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/base/errkind"
-	"restripe/internal/base/topology"
 )
 
 // listCountsMethod returns the counts of the keys from its request on, and fails if there are none.
@@ -28,17 +26,14 @@ func listCounts(reader Reader, start string) (map[string]int64, error) {
 	return counts, err
 }
 
-// callUntilConfirmed repeats a read whose members had an unapplied write to its keys. Each attempt resets the
-// router's estimate, which slow reads can raise above the attempt's timeout.
+// callUntilConfirmed repeats a read whose members had an unapplied write to its keys. Each attempt has a new
+// router, because slow reads can raise the delay of a quorum read above the attempt's timeout.
 func callUntilConfirmed[Response any](c *testCluster, method Method[string, Response], key string) (response Response, err error) {
 	waitUntil(c.t, "a quorum confirms the read", func() bool {
-		r := c.router.getRoute(testTablet)
-		r.mutex.Lock()
-		r.viewRoundTrip.mean = 0
-		r.mutex.Unlock()
+		router := c.newInformedRouter()
 		ctx, cancel := context.WithTimeout(c.t.Context(), 300*time.Millisecond)
 		defer cancel()
-		response, err = method.CallView(ctx, c.router, testTablet, key)
+		response, err = method.CallView(ctx, router, testTablet, key)
 		return !errors.Is(err, context.DeadlineExceeded)
 	})
 	return response, err
@@ -72,31 +67,4 @@ func TestQuorumAnswersTheReadsThatTheLeaderDoesNot(t *testing.T) {
 	}
 	_, err := callUntilConfirmed(c, listCountsMethod, "g")
 	require.ErrorIs(t, err, errkind.NotFound)
-}
-
-func TestQuorumReadWaitsWhileTheLeaderAnswersOtherCalls(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r, startedAt := newRoute(&Router{}, testTablet), time.Now()
-		go func() {
-			for range 100 {
-				time.Sleep(10 * time.Millisecond)
-				r.noteLeaderReply(callReply{})
-			}
-		}()
-		require.NoError(t, r.waitForLeaderSilence(t.Context(), startedAt))
-		require.Equal(t, time.Second+minQuorumReadDelay, time.Since(startedAt))
-	})
-}
-
-func TestRepliesToProbesDoNotPostponeAQuorumRead(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r, startedAt := newRoute(&Router{}, testTablet), time.Now()
-		time.AfterFunc(minQuorumReadDelay/2, func() {
-			r.mutex.Lock()
-			defer r.mutex.Unlock()
-			r.handleProbeReply(path{}, callReply{IsLeader: true, Leader: topology.Peer{ID: 1}})
-		})
-		require.NoError(t, r.waitForLeaderSilence(t.Context(), startedAt))
-		require.Equal(t, minQuorumReadDelay, time.Since(startedAt))
-	})
 }

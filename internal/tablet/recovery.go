@@ -9,6 +9,7 @@ import (
 	"restripe/internal/rpc"
 	"restripe/internal/tablet/kv"
 	"restripe/internal/tablet/replica"
+	"restripe/internal/tablet/wire"
 )
 
 const declareLostMethod rpc.Method[declareLostRequest, []PendingRecovery] = "tablet.declareLost"
@@ -112,11 +113,11 @@ func (host *Host) DeleteTombstones() error {
 
 // DeclareLost passes declaration to the recoveries that are running on host, and returns them. It needs no leader.
 func DeclareLost(ctx context.Context, client *rpc.Client, host topology.Peer, declaration LossDeclaration) ([]PendingRecovery, error) {
-	return declareLostMethod.Call(ctx, client, host, declareLostRequest{Format: wireFormat, Declaration: declaration})
+	return declareLostMethod.Call(ctx, client, host, declareLostRequest{Format: wire.Format, Declaration: declaration})
 }
 
 func (host *Host) receiveLossDeclaration(ctx context.Context, request declareLostRequest) (recoveries []PendingRecovery, err error) {
-	if err := checkWireFormat(request.Format); err != nil {
+	if err := wire.CheckFormat(request.Format); err != nil {
 		return nil, err
 	}
 	if len(request.Declaration.Addresses) > 0 {

@@ -6,47 +6,20 @@ import (
 
 	"restripe/internal/base/clock"
 	"restripe/internal/tablet/kv"
+	"restripe/internal/tablet/wire"
 )
 
 const (
-	// releaseDelay is how long a router collects request IDs for one batch.
-	releaseDelay = 500 * time.Millisecond
 	// maxReleaseWait is how long a leader keeps them for a proposal whose messages and syncs they can share.
 	maxReleaseWait       = 5 * time.Second
-	maxReleaseCount      = 1 << 15
-	releaseCallTimeout   = 10 * time.Second
 	releaseWaitTimeout   = 2 * time.Second
 	releaseCheckInterval = 50 * time.Millisecond
 )
 
-// releaseMethod names requests that were answered and of which no other copy exists. An ID that is
-// lost on the way only leaves its outcome to the horizon.
-const releaseMethod Method[[]RequestID, struct{}] = "tablet.release"
+const releaseMethod Method[[]RequestID, struct{}] = wire.ReleaseMethod
 
 // outcomeFlagKey is the context key of an *atomic.Bool that Update sets when it returns a stored outcome.
 type outcomeFlagKey struct{}
-
-// queueRelease drops id if the batch is full.
-func (r *route) queueRelease(id RequestID) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if len(r.releasedIDs) == 0 {
-		time.AfterFunc(releaseDelay, r.sendReleases)
-	}
-	if len(r.releasedIDs) < maxReleaseCount {
-		r.releasedIDs = append(r.releasedIDs, id)
-	}
-}
-
-func (r *route) sendReleases() {
-	r.mutex.Lock()
-	ids := r.releasedIDs
-	r.releasedIDs = nil
-	r.mutex.Unlock()
-	ctx, cancel := context.WithTimeout(context.Background(), releaseCallTimeout)
-	defer cancel()
-	_, _ = releaseMethod.Call(ctx, r.router, r.id, ids)
-}
 
 // pendingReleases holds the request IDs that a leader has received and not proposed. It belongs to the driver's goroutine.
 type pendingReleases struct {
@@ -59,7 +32,7 @@ func receiveRelease(ctx context.Context, leader *Leader, _ RequestID, ids []Requ
 	return struct{}{}, leader.submitAction(ctx, func() {
 		pending := &leader.releases
 		pending.ids = append(pending.ids, ids...)
-		if len(pending.ids) >= maxReleaseCount {
+		if len(pending.ids) >= wire.MaxReleaseCount {
 			leader.proposeReleases()
 		} else if len(pending.ids) > 0 && pending.timer == nil {
 			pending.timer = time.AfterFunc(maxReleaseWait, leader.flushReleases)

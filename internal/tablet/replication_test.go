@@ -1,7 +1,6 @@
 package tablet
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"errors"
@@ -18,10 +17,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/base/topology"
+	"restripe/internal/base/wakeup"
 	"restripe/internal/rpc"
 	"restripe/internal/rpc/rpctest"
 	"restripe/internal/tablet/kv"
 	"restripe/internal/tablet/replica"
+	"restripe/internal/tablet/transport"
+	"restripe/internal/tablet/wire"
 )
 
 func countKeys(node *testNode, prefix kv.Prefix) (count int) {
@@ -118,12 +120,12 @@ func TestSnapshotThatOutlastsHeartbeatsIsInstalled(t *testing.T) {
 	})
 	require.NoError(t, err)
 	defer host.Close()
-	messagesMethod.HandleStream(endpoint.Server, host.receiveMessages)
+	host.transport.Register(endpoint.Server)
 	var firstSnapshot sync.Once
 	snapshotMethod.HandleStream(endpoint.Server, func(ctx context.Context, request snapshotRequest, payload io.Reader, respond rpc.Responder[struct{}]) error {
 		firstSnapshot.Do(func() {
 			poll := replica.Message{Poll: &replica.Poll{MinTerm: request.Header.LeaderTerm + 1}}
-			host.sendMessage(testTablet, replica.Envelope{To: request.From, Message: poll})
+			host.transport.SendMessage(testTablet, replica.Envelope{To: request.From, Message: poll})
 		})
 		var parts []io.Reader
 		for range 6 {
@@ -162,9 +164,9 @@ func TestInterruptedSnapshotLeavesNoData(t *testing.T) {
 	var stream bytes.Buffer
 	// The first record fills a table that is ingested, and the second starts one that is not.
 	for _, field := range [][]byte{[]byte("uk"), make([]byte, snapshotTableBytes), []byte("ul"), {1}} {
-		stream.Write(appendFrame(nil, field))
+		stream.Write(wire.AppendFrame(nil, field))
 	}
-	request := snapshotRequest{Format: wireFormat, Tablet: testTablet}
+	request := snapshotRequest{Format: wire.Format, Tablet: testTablet}
 	_, err := snapshotMethod.CallStream(t.Context(), c.client, node.peer, request, &stream, nil)
 	require.ErrorContains(t, err, "read the length of a frame")
 	require.Zero(t, countStagedKeys())
@@ -188,7 +190,7 @@ func TestStalledSnapshotSenderBlocksNoOther(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, 1, HostOptions{})
 	node, _ := c.waitForLeader()
-	request := snapshotRequest{Format: wireFormat, Tablet: testTablet}
+	request := snapshotRequest{Format: wire.Format, Tablet: testTablet}
 	stalledReader, stalledWriter := io.Pipe()
 	stalledResult := make(chan error)
 	go func() {
@@ -274,23 +276,19 @@ func TestLeaderThatIsBlockedOnItsDiskSendsKeepAlives(t *testing.T) {
 	// The learner never answers, so the sole voter stays the leader, and awake.
 	learner := rpctest.StartEndpoint(t, c.credentials, topology.Peer{ID: 2})
 	var hasKeepAlive atomic.Bool
-	messagesMethod.HandleStream(learner.Server, func(_ context.Context, _ messagesRequest, payload io.Reader, _ rpc.Responder[struct{}]) error {
-		for reader := bufio.NewReader(payload); ; {
-			frame, err := readFrame(reader)
-			if err != nil {
-				return err
-			}
-			_, messages, _ := decodeMessages(frame)
-			if slices.ContainsFunc(messages, func(message tabletMessage) bool { return message.Message.KeepAliveTerm != 0 }) {
-				hasKeepAlive.Store(true)
-			}
-		}
-	})
+	transport.NewEndpoint(t.Context(), transport.Options{
+		GetRestoreEpoch: func() uint32 { return 0 }, ListMemberAddresses: func(topology.NodeID) []string { return nil },
+		OnSpaceReport: func(topology.NodeID, bool) {}, OnBrokenStream: func(topology.Peer) {},
+		Deliver: func(_ topology.Peer, _ ID, message replica.Message) error {
+			hasKeepAlive.CompareAndSwap(false, message.KeepAliveTerm != 0)
+			return nil
+		},
+	}).Register(learner.Server)
 	go func() { _ = leader.ChangeMembers(t.Context(), []topology.Peer{node.peer, learner.Peer}) }()
 	waitUntil(t, "node 2 is a learner", func() bool { return len(leader.ListMembers()) == 2 })
-	isClosingLog := newSignal()
+	isClosingLog := wakeup.NewSignal()
 	node.interceptSyncs(func() error {
-		isClosingLog.notifyReceiver()
+		isClosingLog.NotifyReceiver()
 		<-t.Context().Done()
 		return nil
 	})
@@ -298,29 +296,6 @@ func TestLeaderThatIsBlockedOnItsDiskSendsKeepAlives(t *testing.T) {
 	<-isClosingLog
 	go func() { _, _ = incrementCount(t.Context(), leader, RequestID{}, "key") }()
 	waitUntil(t, "a keep-alive arrives", hasKeepAlive.Load)
-}
-
-func TestStreamWhoseFramesAreNotAcknowledgedIsReplacedEarly(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 1, 1, HostOptions{})
-	node, leader := c.waitForLeader()
-	learner := rpctest.StartEndpoint(t, c.credentials, topology.Peer{ID: 2})
-	var hasShortStream atomic.Bool
-	discardFrames := func(
-		_ context.Context, request messagesRequest, payload io.Reader, respond rpc.Responder[struct{}],
-	) error {
-		startedAt := time.Now()
-		if _, err := io.Copy(io.Discard, payload); err != nil {
-			return err
-		}
-		if request.Link == heartbeatLink && time.Since(startedAt) < streamDuration/2 {
-			hasShortStream.Store(true)
-		}
-		return respond(struct{}{}, nil)
-	}
-	messagesMethod.HandleStream(learner.Server, discardFrames)
-	go func() { _ = leader.ChangeMembers(t.Context(), []topology.Peer{node.peer, learner.Peer}) }()
-	waitUntil(t, "a stream of heartbeats has ended early", hasShortStream.Load)
 }
 
 func TestSyncErrorStopsTheHost(t *testing.T) {

@@ -14,6 +14,8 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/rpc"
 	"restripe/internal/rpc/rpctest"
+	"restripe/internal/tablet/routing"
+	"restripe/internal/tablet/wire"
 )
 
 const scriptedMethod Method[string, int64] = "scripted"
@@ -70,7 +72,8 @@ func TestSlowHandlerAndItsErrorAreNotRetried(t *testing.T) {
 	var runCount atomic.Int64
 	c.handleScripted(func(ctx context.Context, _ *Leader, _ RequestID, _ string) (int64, error) {
 		runCount.Add(1)
-		_ = clock.Sleep(ctx, noQuorumTimeout+time.Second)
+		// This exceeds the time after which a router reports a missing quorum.
+		_ = clock.Sleep(ctx, 6*time.Second)
 		return 0, errkind.Unavailable.Errorf("too few storage nodes")
 	})
 	_, err := scriptedMethod.Call(t.Context(), c.router, testTablet, "")
@@ -89,7 +92,8 @@ func TestProbesOfFollowersDoNotRepeatASlowCall(t *testing.T) {
 		if _, isRepeated := leaders.LoadOrStore(leader, true); isRepeated {
 			return 0, errkind.Conflict.Errorf("one Leader ran the handler twice")
 		}
-		return 1, clock.Sleep(ctx, abandonPathDelay+failingPathDelay)
+		// A router would have left an unresponsive path by then.
+		return 1, clock.Sleep(ctx, 1400*time.Millisecond)
 	})
 	c.requireCall(scriptedMethod, "", 1)
 }
@@ -116,7 +120,7 @@ func TestCallWaitsForQuorumWithinOutageTimeout(t *testing.T) {
 	c := startCluster(t, 3, 3, HostOptions{})
 	c.waitForCurrentMembers()
 	c.crashNodes(c.nodes...)
-	router := NewRouter(c.router.client, c.router.listCandidates)
+	router := routing.NewRouter(c.client, c.listCandidates)
 	router.SetOutageTimeout(time.Minute)
 	result := make(chan error, 1)
 	go func() {
@@ -142,15 +146,8 @@ func TestRouterFindsTheLeaderFromUnreliableSeeds(t *testing.T) {
 	_, others := c.waitForCurrentMembers()
 	c.crashNodes(c.nodes[4])
 	seeds := []topology.Peer{c.peers[4], {ID: 99, Address: c.peers[0].Address}, {Address: c.peers[3].Address}, {Address: others[0].peer.Address}}
-	c.router = NewRouter(c.client, func(ID) []topology.Peer { return seeds })
+	c.router = routing.NewRouter(c.client, func(ID) []topology.Peer { return seeds })
 	c.requireCall(incrementMethod, "key", 1)
-}
-
-// startScriptedMember serves callMethod with answer in place of a host.
-func startScriptedMember(t *testing.T, credentials *rpc.Credentials, id topology.NodeID, answer func(context.Context, callRequest) callReply) *rpctest.Endpoint {
-	endpoint := rpctest.StartEndpoint(t, credentials, topology.Peer{ID: id})
-	callMethod.Handle(endpoint.Server, func(ctx context.Context, request callRequest) (callReply, error) { return answer(ctx, request), nil })
-	return endpoint
 }
 
 func TestRouterRelaysAroundAnUnreachableLeader(t *testing.T) {
@@ -158,11 +155,11 @@ func TestRouterRelaysAroundAnUnreachableLeader(t *testing.T) {
 	c := startCluster(t, 3, 3, HostOptions{})
 	leaderNode, followers := c.waitForCurrentMembers()
 	// The router learns an address for the leader at which requests vanish; the members use the real one.
-	silent := startScriptedMember(t, c.credentials, leaderNode.peer.ID, func(ctx context.Context, _ callRequest) callReply {
+	silent := startScriptedMember(t, c.credentials, leaderNode.peer.ID, func(ctx context.Context, _ wire.CallRequest) wire.CallReply {
 		<-ctx.Done()
-		return callReply{}
+		return wire.CallReply{}
 	})
-	member := startScriptedMember(t, c.credentials, followers[0].peer.ID, func(ctx context.Context, request callRequest) callReply {
+	member := startScriptedMember(t, c.credentials, followers[0].peer.ID, func(ctx context.Context, request wire.CallRequest) wire.CallReply {
 		reply, _ := followers[0].host.receiveCall(ctx, request)
 		if reply.Leader.ID == leaderNode.peer.ID {
 			reply.Leader = silent.Peer
@@ -170,7 +167,7 @@ func TestRouterRelaysAroundAnUnreachableLeader(t *testing.T) {
 		reply.Membership.Peers = nil
 		return reply
 	})
-	c.router = NewRouter(c.client, func(ID) []topology.Peer { return []topology.Peer{member.Peer} })
+	c.router = routing.NewRouter(c.client, func(ID) []topology.Peer { return []topology.Peer{member.Peer} })
 	c.incrementRange("key", 1, 3)
 }
 
@@ -182,8 +179,8 @@ func TestLeaderWhoseRepliesAreLostIsReplaced(t *testing.T) {
 	faulty := followers[0]
 	faulty.endpoint.Close()
 	server := rpctest.StartEndpoint(t, c.credentials, faulty.peer).Server
-	messagesMethod.HandleStream(server, faulty.host.receiveMessages)
-	callMethod.Handle(server, blockUntilCancelled[callRequest, callReply])
+	faulty.host.transport.Register(server)
+	wire.CallMethod.Handle(server, blockUntilCancelled[wire.CallRequest, wire.CallReply])
 	loadMethod.Handle(server, blockUntilCancelled[loadRequest, hostLoad])
 	waitUntil(t, "the faulty member leads", func() bool {
 		node, leader := c.findLeader()
@@ -200,31 +197,23 @@ func blockUntilCancelled[Request, Response any](ctx context.Context, _ Request) 
 	return response, ctx.Err()
 }
 
-func TestExpiredRequestIsRestampedOnlyIfNeverApplied(t *testing.T) {
+func TestRefusedConnectionsAreReportedAsTheCause(t *testing.T) {
 	t.Parallel()
-	callScript := func(dispositions ...disposition) (baseIndexes []uint64, err error) {
-		requests := make(chan uint64, maxAttemptCount)
-		endpoint := startScriptedMember(t, rpctest.NewCredentials(t), 1, func(_ context.Context, request callRequest) callReply {
-			reply := callReply{IsLeader: true, Leader: topology.Peer{ID: 1}, Term: 1, Body: []byte{0}}
-			if request.Method != "" {
-				reply.Disposition = dispositions[len(requests)]
-				requests <- request.Request.BaseIndex
-			}
-			reply.Applied = 100 + uint64(len(requests))
-			return reply
-		})
-		router := NewRouter(endpoint.Client, func(ID) []topology.Peer { return []topology.Peer{endpoint.Peer} })
-		_, err = scriptedMethod.Call(t.Context(), router, testTablet, "")
-		for range len(requests) {
-			baseIndexes = append(baseIndexes, <-requests)
-		}
-		return baseIndexes, err
-	}
-	baseIndexes, err := callScript(dispositionExpired, dispositionAnswered)
-	require.NoError(t, err)
-	require.Equal(t, []uint64{100, 101}, baseIndexes)
+	c := startCluster(t, 3, 3, HostOptions{})
+	c.waitForCurrentMembers()
+	c.requireCall(incrementMethod, "key", 1)
+	c.crashNodes(c.nodes...)
+	_, err := getCountMethod.Call(t.Context(), c.router, testTablet, "key")
+	require.ErrorIs(t, err, errkind.Unavailable)
+	require.Regexp(t, "tablet 7 has no leader: [23] of its 3 members refuse connections", err.Error())
+	require.Regexp(t, `\(no answer from [^ ,]+(, [^ ,]+){1,2}\)`, err.Error())
+}
 
-	baseIndexes, err = callScript(dispositionInterrupted, dispositionExpired)
-	require.ErrorIs(t, err, ErrUnknownOutcome)
-	require.Equal(t, []uint64{100, 100}, baseIndexes)
+// startScriptedMember serves wire.CallMethod with answer in place of a host.
+func startScriptedMember(t *testing.T, credentials *rpc.Credentials, id topology.NodeID, answer func(context.Context, wire.CallRequest) wire.CallReply) *rpctest.Endpoint {
+	endpoint := rpctest.StartEndpoint(t, credentials, topology.Peer{ID: id})
+	wire.CallMethod.Handle(endpoint.Server, func(ctx context.Context, request wire.CallRequest) (wire.CallReply, error) {
+		return answer(ctx, request), nil
+	})
+	return endpoint
 }

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"restripe/internal/base/topology"
+	"restripe/internal/tablet/routing"
 )
 
 var (
@@ -20,7 +21,7 @@ var (
 )
 
 // callAllTablets returns the time until every tablet has committed an increment to the expected count.
-func callAllTablets(b *testing.B, router *Router, ids []ID, expected int64) time.Duration {
+func callAllTablets(b *testing.B, router *routing.Router, ids []ID, expected int64) time.Duration {
 	start := time.Now()
 	var group errgroup.Group
 	for _, id := range ids {
@@ -61,7 +62,7 @@ func BenchmarkManyTablets(b *testing.B) {
 		group.Go(func() error { return Bootstrap(b.Context(), c.client, id, members[id]) })
 	}
 	require.NoError(b, group.Wait())
-	router := NewRouter(c.client, func(id ID) []topology.Peer { return members[id] })
+	router := routing.NewRouter(c.client, func(id ID) []topology.Peer { return members[id] })
 	callAllTablets(b, router, ids, 1)
 	b.ReportMetric(time.Since(start).Seconds(), "create-s")
 

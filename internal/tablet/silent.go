@@ -7,6 +7,7 @@ import (
 	"restripe/internal/base/clock"
 	"restripe/internal/base/topology"
 	"restripe/internal/tablet/replica"
+	"restripe/internal/tablet/wire"
 )
 
 const (
@@ -28,7 +29,7 @@ func (host *Host) checkLeaderReplies(leader topology.Peer) {
 		ctx, cancel := context.WithTimeout(host.ctx, silenceCheckTimeout)
 		go func() {
 			defer cancel()
-			_, _ = loadMethod.Call(ctx, host.options.Client, leader, loadRequest{Format: wireFormat})
+			_, _ = loadMethod.Call(ctx, host.options.Client, leader, loadRequest{Format: wire.Format})
 		}()
 		if host.waitForTicks(ctx, silentLeaderTicks) {
 			host.silenceChecks.Store(leader.ID, true)

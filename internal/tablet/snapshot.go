@@ -16,6 +16,7 @@ import (
 	"restripe/internal/rpc"
 	"restripe/internal/tablet/kv"
 	"restripe/internal/tablet/replica"
+	"restripe/internal/tablet/wire"
 )
 
 const (
@@ -86,9 +87,9 @@ func (d *driver) sendSnapshot(ctx context.Context, outgoing replica.OutgoingSnap
 			d.host.fail(source.err)
 		}
 	}()
-	request := snapshotRequest{Format: wireFormat, From: d.host.options.Self, Tablet: d.id, Header: outgoing.Header}
-	payload := progressReader{reader: reader, stallTimer: stallTimer, timeout: snapshotStallTimeout}
-	_, err := snapshotMethod.CallStream(ctx, d.host.options.Client, d.host.resolvePeer(outgoing.To), request, payload, nil)
+	request := snapshotRequest{Format: wire.Format, From: d.host.options.Self, Tablet: d.id, Header: outgoing.Header}
+	payload := wire.ProgressReader{Reader: reader, StallTimer: stallTimer, Timeout: snapshotStallTimeout}
+	_, err := snapshotMethod.CallStream(ctx, d.host.options.Client, d.host.transport.ResolvePeer(outgoing.To), request, payload, nil)
 	reader.Close()
 	<-written
 	return err
@@ -97,7 +98,7 @@ func (d *driver) sendSnapshot(ctx context.Context, outgoing replica.OutgoingSnap
 func writeRecords(output io.Writer, source *pebbleSource, prefix kv.Prefix) error {
 	writer := bufio.NewWriterSize(output, snapshotBufferBytes)
 	writeFrame := func(field []byte) bool {
-		_, err := writer.Write(appendFrame(writer.AvailableBuffer(), field))
+		_, err := writer.Write(wire.AppendFrame(writer.AvailableBuffer(), field))
 		return err == nil
 	}
 	source.Scan(prefix, prefix.GetEnd(), func(key, value []byte) bool { return writeFrame(key[len(prefix):]) && writeFrame(value) })
@@ -112,11 +113,11 @@ func writeRecords(output io.Writer, source *pebbleSource, prefix kv.Prefix) erro
 func readRecords(input io.Reader, visit func(key, value []byte) error) error {
 	reader := bufio.NewReaderSize(input, snapshotBufferBytes)
 	for {
-		key, err := readFrame(reader)
+		key, err := wire.ReadFrame(reader)
 		if err != nil || len(key) == 0 {
 			return err
 		}
-		value, err := readFrame(reader)
+		value, err := wire.ReadFrame(reader)
 		if err != nil {
 			return err
 		}
@@ -129,7 +130,7 @@ func readRecords(input io.Reader, visit func(key, value []byte) error) error {
 // receiveSnapshot stages the records under a new generation, which nothing reads until the replica
 // switches to it.
 func (host *Host) receiveSnapshot(_ context.Context, request snapshotRequest, payload io.Reader, respond rpc.Responder[struct{}]) error {
-	if err := checkWireFormat(request.Format); err != nil {
+	if err := wire.CheckFormat(request.Format); err != nil {
 		return err
 	}
 	d := host.getDriver(request.Tablet)

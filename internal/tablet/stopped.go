@@ -8,6 +8,7 @@ import (
 
 	"restripe/internal/base/clock"
 	"restripe/internal/base/topology"
+	"restripe/internal/tablet/wire"
 )
 
 const (
@@ -55,7 +56,7 @@ func (host *Host) isRefusingConnections(peer topology.Peer) bool {
 	ctx, cancel := context.WithTimeout(host.ctx, peerCheckTimeout)
 	defer cancel()
 	for attempt := range peerCheckCount {
-		if _, err := loadMethod.Call(ctx, host.options.Client, peer, loadRequest{Format: wireFormat}); errors.Is(err, syscall.ECONNREFUSED) {
+		if _, err := loadMethod.Call(ctx, host.options.Client, peer, loadRequest{Format: wire.Format}); errors.Is(err, syscall.ECONNREFUSED) {
 			return true
 		}
 		if clock.Sleep(ctx, firstPeerCheckDelay<<attempt) != nil {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"restripe/internal/base/timing"
+	"restripe/internal/base/wakeup"
 )
 
 const idleSyncInterval = 5 * time.Second
@@ -14,7 +15,7 @@ const idleSyncInterval = 5 * time.Second
 type syncer struct {
 	mutex     sync.Mutex
 	callbacks []func()
-	wakeup    signal
+	wakeup    wakeup.Signal
 	// startedAt is zero unless a sync is running.
 	startedAt       time.Time
 	finishedAt      time.Time
@@ -24,7 +25,7 @@ type syncer struct {
 
 func newSyncer() *syncer {
 	durations := timing.NewHistograms("restripe_node_metadata_disk_seconds", "Duration of calls to the metadata disk.", "operation")
-	return &syncer{wakeup: newSignal(), durations: durations}
+	return &syncer{wakeup: wakeup.NewSignal(), durations: durations}
 }
 
 // GetDiskDurations returns the histogram of the syncs of the write-ahead log.
@@ -35,7 +36,7 @@ func (s *syncer) requestSync(onDurable func()) {
 	s.mutex.Lock()
 	s.callbacks = append(s.callbacks, onDurable)
 	s.mutex.Unlock()
-	s.wakeup.notifyReceiver()
+	s.wakeup.NotifyReceiver()
 }
 
 // takeLongestDuration covers the syncs since its last call, and the running one.
@@ -118,27 +119,5 @@ func (host *Host) runSyncer() {
 		for _, callback := range callbacks {
 			callback()
 		}
-	}
-}
-
-// signal wakes one goroutine. Notifications coalesce.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-// notifyReceiver reports false if the previous notification has not been received yet.
-func (s signal) notifyReceiver() bool {
-	select {
-	case s <- struct{}{}:
-		return true
-	default:
-		return false
-	}
-}
-
-func (s signal) discardNotification() {
-	select {
-	case <-s:
-	default:
 	}
 }

@@ -7,24 +7,15 @@ import (
 	"time"
 
 	"restripe/internal/base/clock"
+	"restripe/internal/base/wakeup"
+	"restripe/internal/tablet/wire"
 )
 
 // The monotonic clock of a suspended machine stops, so its cluster time is behind when it resumes, and nothing on that machine
 // shows it. A transaction therefore uses the time only if another machine has confirmed it since the request began. That is
 // normally the caller, whose request carries its wall time. Otherwise the transaction waits for a round of the clock sampler.
 
-// wallClock is a reading of a machine's wall clock. The zero value means that there is none.
-type wallClock struct {
-	_                struct{} `cbor:",toarray"`
-	UnixMicroseconds int64
-	Machine          clock.MachineID
-}
-
-func readWallClock() wallClock {
-	return wallClock{UnixMicroseconds: clock.ReadWallClock().WallTime.UnixMicro(), Machine: clock.GetMachineID()}
-}
-
-// callerClockKey is the context key of callRequest.CallerClock.
+// callerClockKey is the context key of wire.CallRequest.CallerClock.
 type callerClockKey struct{}
 
 // timeRequest is a transaction's wait for a successful round that starts after the request.
@@ -36,7 +27,7 @@ type timeRequest struct {
 
 // clockSampler is the state that a host shares with its goroutine runClockSampler.
 type clockSampler struct {
-	signal signal
+	signal wakeup.Signal
 	// callLocks allows one call per peer, so that frequent rounds do not accumulate calls to a paused peer.
 	callLocks keyLocks
 	// hasOtherMachines means that the last successful round has read a clock on another machine.
@@ -58,9 +49,9 @@ func (sampler *clockSampler) takeRequests() []timeRequest {
 // isConfirmedByCaller reports whether the clock of the caller in ctx agrees with now, and shows that it is not behind.
 // Background work has the host's own machine as its caller.
 func (host *Host) isConfirmedByCaller(ctx context.Context, now time.Time) bool {
-	caller, _ := ctx.Value(callerClockKey{}).(wallClock)
-	if caller == (wallClock{}) {
-		caller = readWallClock()
+	caller, _ := ctx.Value(callerClockKey{}).(wire.WallClock)
+	if caller == (wire.WallClock{}) {
+		caller = wire.ReadWallClock()
 	}
 	lag := time.UnixMicro(caller.UnixMicroseconds).Sub(now)
 	switch {
@@ -78,7 +69,7 @@ func (leader *Leader) confirmTime(ctx context.Context) error {
 	sampler.mutex.Lock()
 	sampler.requests = append(sampler.requests, request)
 	sampler.mutex.Unlock()
-	sampler.signal.notifyReceiver()
+	sampler.signal.NotifyReceiver()
 	_, err := awaitResult(ctx, leader, request.isConfirmed)
 	return err
 }

@@ -6,10 +6,11 @@ import (
 	"time"
 
 	"restripe/internal/tablet/kv"
+	"restripe/internal/tablet/wire"
 )
 
 // MaxBatchBytes limits the conditions, writes and outcome of one transaction.
-const MaxBatchBytes = 16 << 20
+const MaxBatchBytes = wire.MaxBatchBytes
 
 // Reader reads one consistent state of a tablet. It is not safe for concurrent use.
 type Reader interface {

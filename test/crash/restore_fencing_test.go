@@ -27,6 +27,7 @@ import (
 	"restripe/internal/metadata"
 	"restripe/internal/storage/shardstore/memfs"
 	"restripe/internal/tablet"
+	"restripe/internal/tablet/routing"
 )
 
 // The first client is pinned to epoch 0, and the second to an epoch with a quarantine.
@@ -87,7 +88,7 @@ func TestServersOfALaterRestoreRefuseEveryWriteOfAnEarlierOne(t *testing.T) {
 	assert.ErrorIs(t, tablet.BootstrapInEpoch(c.ctx, c.client.RPC, metadata.RootTablet, members, earlierEpoch), tablet.ErrOtherRestoreEpoch)
 	require.NoError(t, tablet.BootstrapInEpoch(c.ctx, c.client.RPC, metadata.RootTablet, members, laterEpoch))
 
-	router := tablet.NewRouter(c.client.RPC, func(tablet.ID) []topology.Peer { return members })
+	router := routing.NewRouter(c.client.RPC, func(tablet.ID) []topology.Peer { return members })
 	router.SetOutageTimeout(testTimeout)
 	_, err := metadata.RestoreRecords.Call(c.ctx, router, metadata.RootTablet, metadata.RestoreBatch{Epoch: earlierEpoch})
 	assert.ErrorIs(t, err, tablet.ErrOtherRestoreEpoch)
@@ -182,7 +183,7 @@ func TestRestartedMetadataServersAcceptWritesOfRunningRestore(t *testing.T) {
 	}
 	require.NoError(t, tablet.BootstrapInEpoch(c.ctx, c.client.RPC, metadata.RootTablet, members, 1))
 	sendBatch := func() error {
-		router := tablet.NewRouter(c.client.RPC, func(tablet.ID) []topology.Peer { return members })
+		router := routing.NewRouter(c.client.RPC, func(tablet.ID) []topology.Peer { return members })
 		router.SetOutageTimeout(testTimeout)
 		_, err := metadata.RestoreRecords.Call(c.ctx, router, metadata.RootTablet, metadata.RestoreBatch{Epoch: 1})
 		return err
@@ -238,7 +239,7 @@ func TestRestoreOutlastsRestartOfAllMetadataServers(t *testing.T) {
 	require.NoError(t, c.s3.VerifyObjects(c.ctx, objects))
 
 	members := c.syncMap().Tablets[metadata.RootTablet].Members
-	router := tablet.NewRouter(c.client.RPC, func(tablet.ID) []topology.Peer { return members })
+	router := routing.NewRouter(c.client.RPC, func(tablet.ID) []topology.Peer { return members })
 	router.SetOutageTimeout(testTimeout)
 	restartServers()
 	_, err := metadata.RestoreRecords.Call(c.ctx, router, metadata.RootTablet, metadata.RestoreBatch{Epoch: 1})

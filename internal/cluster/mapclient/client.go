@@ -19,6 +19,7 @@ import (
 	"restripe/internal/metadata"
 	"restripe/internal/rpc"
 	"restripe/internal/tablet"
+	"restripe/internal/tablet/routing"
 )
 
 const (
@@ -51,7 +52,7 @@ type Publication struct {
 // Client routes calls to tablets and caches the map.
 type Client struct {
 	RPC    *rpc.Client
-	Router *tablet.Router
+	Router *routing.Router
 	// CheckRestoreEpoch, if set before the first call, can refuse each answer of the root.
 	CheckRestoreEpoch func(cached *cluster.Map, epoch metadata.RestoreEpoch) error
 
@@ -73,7 +74,7 @@ func New(rpcClient *rpc.Client, seedAddresses []string) *Client {
 	for _, address := range seedAddresses {
 		client.seeds = append(client.seeds, topology.Peer{Address: address})
 	}
-	client.Router = tablet.NewRouter(rpcClient, client.listCandidates)
+	client.Router = routing.NewRouter(rpcClient, client.listCandidates)
 	return client
 }
 

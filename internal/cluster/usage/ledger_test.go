@@ -15,6 +15,7 @@ import (
 	"restripe/internal/cluster/access"
 	"restripe/internal/metadata"
 	"restripe/internal/tablet"
+	"restripe/internal/tablet/routing"
 	"restripe/internal/tablet/table"
 	"restripe/internal/tablet/tablettest"
 )
@@ -35,7 +36,7 @@ type memoryTablet struct {
 type fixture struct {
 	t       *testing.T
 	root    *tablet.Leader
-	router  *tablet.Router
+	router  *routing.Router
 	ledger  *ledger
 	mutex   sync.Mutex
 	tablets map[tablet.ID]*memoryTablet
@@ -341,7 +342,7 @@ func TestTrafficCountsOnceWhateverBecomesOfItsReports(t *testing.T) {
 				}
 			}
 			if len(sent)%3 == 2 {
-				return tablet.ErrUnknownOutcome
+				return routing.ErrUnknownOutcome
 			}
 			return nil
 		}

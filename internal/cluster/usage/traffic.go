@@ -10,6 +10,7 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/metadata"
 	"restripe/internal/tablet"
+	"restripe/internal/tablet/routing"
 	"restripe/internal/tablet/table"
 )
 
@@ -74,7 +75,7 @@ type TrafficMeter struct {
 }
 
 // NewTrafficMeter returns a meter that reports to the root tablet that router reaches.
-func NewTrafficMeter(gateway topology.NodeID, router *tablet.Router) *TrafficMeter {
+func NewTrafficMeter(gateway topology.NodeID, router *routing.Router) *TrafficMeter {
 	return &TrafficMeter{
 		clock: router.GetClock(), pending: map[DailyKey]Activity{},
 		report: trafficReport{Gateway: gateway, ID: reportID{Process: rand.Uint64()}},

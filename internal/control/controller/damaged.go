@@ -17,6 +17,7 @@ import (
 	"restripe/internal/shard"
 	"restripe/internal/storage"
 	"restripe/internal/tablet"
+	"restripe/internal/tablet/routing"
 )
 
 // maxScannedRecords bounds the versions and extents after which one call of ListDamagedObjects starts no other version.
@@ -286,7 +287,7 @@ func (scan *damageScan) probeContents(ctx context.Context, service *Service) {
 	}
 }
 
-func (scan *damageScan) assessForeignContents(ctx context.Context, router *tablet.Router) error {
+func (scan *damageScan) assessForeignContents(ctx context.Context, router *routing.Router) error {
 	contentsByHome := map[tablet.ID][]*assessedContent{}
 	for _, content := range scan.contents {
 		if content.Home != 0 {

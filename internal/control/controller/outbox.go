@@ -13,6 +13,7 @@ import (
 	"restripe/internal/cluster/mapclient"
 	"restripe/internal/metadata"
 	"restripe/internal/tablet"
+	"restripe/internal/tablet/routing"
 )
 
 // deliveryInterval is the time in which an outbox collects a batch. It adds to the garbage delay of foreign contents.
@@ -30,7 +31,7 @@ func FlushOutboxes(ctx context.Context, client *mapclient.Client, clusterMap *cl
 	return callTablets(ctx, client, clusterMap, flushOutboxMethod, metadata.Empty{}, func(metadata.Empty) {})
 }
 
-func newOutbox(lineage *lineageKeeper, router *tablet.Router) metadata.Outbox {
+func newOutbox(lineage *lineageKeeper, router *routing.Router) metadata.Outbox {
 	return metadata.Outbox{Leader: lineage.leader, Router: router, ConfirmLineage: func(ctx context.Context) error {
 		_, err := lineage.confirmLineage(ctx)
 		return err

@@ -18,6 +18,7 @@ import (
 	"restripe/internal/metadata"
 	"restripe/internal/shard"
 	"restripe/internal/tablet"
+	"restripe/internal/tablet/routing"
 	"restripe/internal/tablet/tablettest"
 )
 
@@ -38,7 +39,7 @@ type packingSimulator struct {
 	t      *testing.T
 	random *rand.Rand
 	leader *tablet.Leader
-	router *tablet.Router
+	router *routing.Router
 	// volumes are in the order of creation, and include the deleted ones.
 	volumes []*tabletVolume
 	// contents holds the content of each key that exists.

@@ -16,6 +16,7 @@ import (
 	"restripe/internal/cluster/mapclient"
 	"restripe/internal/metadata"
 	"restripe/internal/tablet"
+	"restripe/internal/tablet/routing"
 )
 
 const (
@@ -160,7 +161,7 @@ func (planner *planner) measureLoad(bucket metadata.BucketID) tabletLoad {
 	return load
 }
 
-func fetchLoad(ctx context.Context, router *tablet.Router, id tablet.ID, bucket metadata.BucketID) (tabletLoad, error) {
+func fetchLoad(ctx context.Context, router *routing.Router, id tablet.ID, bucket metadata.BucketID) (tabletLoad, error) {
 	ctx, cancel := context.WithTimeout(ctx, loadTimeout)
 	defer cancel()
 	return getLoadMethod.Call(ctx, router, id, bucket)
@@ -169,7 +170,7 @@ func fetchLoad(ctx context.Context, router *tablet.Router, id tablet.ID, bucket 
 // selectDestination returns the tablet of a random sample of ids for which getScore is greatest, and that score. It
 // returns 0 unless a score is positive.
 func selectDestination(
-	ctx context.Context, router *tablet.Router, ids []tablet.ID, getScore func(tabletLoad) float64,
+	ctx context.Context, router *routing.Router, ids []tablet.ID, getScore func(tabletLoad) float64,
 ) (destination tablet.ID, maxScore float64) {
 	for _, index := range rand.Perm(len(ids))[:min(len(ids), destinationSampleSize)] {
 		if load, err := fetchLoad(ctx, router, ids[index], metadata.BucketID{}); err == nil && getScore(load) > maxScore {

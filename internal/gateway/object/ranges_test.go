@@ -21,6 +21,7 @@ import (
 	"restripe/internal/gateway/object"
 	"restripe/internal/metadata"
 	"restripe/internal/tablet"
+	"restripe/internal/tablet/routing"
 )
 
 const (
@@ -31,7 +32,7 @@ const (
 // rangeCluster has a client with the administrator's role, which may begin transfers.
 type rangeCluster struct {
 	*testCluster
-	router *tablet.Router
+	router *routing.Router
 }
 
 func TestRanges(t *testing.T) {

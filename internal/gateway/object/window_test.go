@@ -8,10 +8,11 @@ import (
 
 	"restripe/internal/base/errkind"
 	"restripe/internal/tablet"
+	"restripe/internal/tablet/routing"
 )
 
 func TestOnlyTransientErrorsBecomeUnavailable(t *testing.T) {
-	for _, err := range []error{context.DeadlineExceeded, context.Canceled, tablet.ErrUnknownOutcome.Errorf("late"), tablet.ErrLeadershipLost.Errorf("deposed")} {
+	for _, err := range []error{context.DeadlineExceeded, context.Canceled, routing.ErrUnknownOutcome.Errorf("late"), tablet.ErrLeadershipLost.Errorf("deposed")} {
 		require.Equal(t, errkind.Unavailable, errkind.GetKind(classifyError(err)))
 		require.ErrorIs(t, classifyError(err), err)
 	}

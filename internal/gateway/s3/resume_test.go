@@ -13,6 +13,7 @@ import (
 	"restripe/internal/cluster/access"
 	"restripe/internal/gateway/object"
 	"restripe/internal/tablet"
+	"restripe/internal/tablet/routing"
 	"restripe/internal/tablet/tablettest"
 )
 
@@ -21,7 +22,7 @@ const lookupMethod tablet.Method[string, string] = "lookup"
 // lookupBackend calls a tablet before each download.
 type lookupBackend struct {
 	Backend
-	router *tablet.Router
+	router *routing.Router
 }
 
 func (backend lookupBackend) GetObject(ctx context.Context, request object.GetRequest) (*object.Download, error) {

@@ -17,7 +17,7 @@ import (
 	"restripe/internal/gateway/s3/apierror"
 	"restripe/internal/gateway/s3/sigv4"
 	"restripe/internal/gateway/s3/sse"
-	"restripe/internal/tablet"
+	"restripe/internal/tablet/routing"
 )
 
 const (
@@ -138,7 +138,7 @@ func (handler handler) admitAndDispatch(call *call) error {
 	if call.isListing {
 		queue = handler.listingQueue
 	}
-	call.ctx = tablet.WithAttemptCheck(call.ctx, checkAttempt)
+	call.ctx = routing.WithAttemptCheck(call.ctx, checkAttempt)
 	releaseSlot, err := call.waitInQueue(queue)
 	if err != nil {
 		return err

@@ -12,6 +12,7 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/rpc/rpctest"
 	"restripe/internal/tablet"
+	"restripe/internal/tablet/routing"
 )
 
 const startTimeout = 30 * time.Second
@@ -25,7 +26,7 @@ func StartLeader(t testing.TB) *tablet.Leader {
 }
 
 // StartLeaderWithRouter is StartLeader for a test that also calls the methods that registerHandlers serves.
-func StartLeaderWithRouter(t testing.TB, registerHandlers func(*tablet.Host)) (*tablet.Leader, *tablet.Router) {
+func StartLeaderWithRouter(t testing.TB, registerHandlers func(*tablet.Host)) (*tablet.Leader, *routing.Router) {
 	t.Helper()
 	return startLeader(t, vfs.NewMem(), registerHandlers)
 }
@@ -37,7 +38,7 @@ func StartLeaderOnFileSystem(t testing.TB, fileSystem vfs.FS) *tablet.Leader {
 	return leader
 }
 
-func startLeader(t testing.TB, fileSystem vfs.FS, registerHandlers func(*tablet.Host)) (*tablet.Leader, *tablet.Router) {
+func startLeader(t testing.TB, fileSystem vfs.FS, registerHandlers func(*tablet.Host)) (*tablet.Leader, *routing.Router) {
 	t.Helper()
 	endpoint := rpctest.StartEndpoint(t, rpctest.NewCredentials(t), topology.Peer{ID: 1})
 	leaders := make(chan *tablet.Leader, 1)
@@ -51,7 +52,7 @@ func startLeader(t testing.TB, fileSystem vfs.FS, registerHandlers func(*tablet.
 	require.NoError(t, tablet.Bootstrap(t.Context(), endpoint.Client, 1, []topology.Peer{endpoint.Peer}))
 	select {
 	case leader := <-leaders:
-		return leader, tablet.NewRouter(endpoint.Client, func(tablet.ID) []topology.Peer { return []topology.Peer{endpoint.Peer} })
+		return leader, routing.NewRouter(endpoint.Client, func(tablet.ID) []topology.Peer { return []topology.Peer{endpoint.Peer} })
 	case <-time.After(startTimeout):
 		require.FailNow(t, "the tablet elected no leader", "timeout %v", startTimeout)
 		return nil, nil

@@ -1,4 +1,4 @@
-package tablet
+package transport
 
 import (
 	"context"
@@ -10,7 +10,9 @@ import (
 
 	"restripe/internal/base/clock"
 	"restripe/internal/base/topology"
+	"restripe/internal/base/wakeup"
 	"restripe/internal/tablet/replica"
+	"restripe/internal/tablet/wire"
 )
 
 // maxRetainedFrameBytes bounds the buffers that a stream keeps between frames.
@@ -21,25 +23,25 @@ type stream struct {
 	endBody         context.CancelFunc
 	connected, done chan struct{}
 	// staleSignal means that the connection may be dead.
-	staleSignal signal
+	staleSignal wakeup.Signal
 }
 
 // runLink ends a stream of heartbeats only when the next one is connected, because a round trip or a
 // TLS handshake on a loaded machine can outlast the election timeout. Other streams do not
 // overlap, which takes a second connection and can reorder messages.
-func (host *Host) runLink(key linkKey, l *link) {
+func (endpoint *Endpoint) runLink(key linkKey, l *link) {
 	// A message that is added during the removal is lost, which Raft tolerates.
-	defer host.links.Delete(key)
+	defer endpoint.links.Delete(key)
 	previous := &stream{endBody: func() {}, done: make(chan struct{})}
 	close(previous.done)
 	for isStale := false; ; {
-		if !isStale && !l.waitForMessage(host.ctx, streamIdleTimeout) {
-			if previous.endBody(); !l.waitForMessage(host.ctx, linkIdleTimeout) {
+		if !isStale && !l.waitForMessage(endpoint.ctx, streamIdleTimeout) {
+			if previous.endBody(); !l.waitForMessage(endpoint.ctx, linkIdleTimeout) {
 				return
 			}
 		}
-		l.interruption.discardNotification()
-		current := host.startStream(key, l, previous.endBody)
+		l.interruption.DiscardNotification()
+		current := endpoint.startStream(key, l, previous.endBody)
 		isStale = current.waitForExpiry(l.interruption)
 		if !l.hasHeartbeats.Swap(false) {
 			current.endBody()
@@ -51,7 +53,7 @@ func (host *Host) runLink(key linkKey, l *link) {
 }
 
 // waitForExpiry returns once the stream has ended or needs a successor.
-func (s *stream) waitForExpiry(interruption signal) (isStale bool) {
+func (s *stream) waitForExpiry(interruption wakeup.Signal) (isStale bool) {
 	select {
 	case <-s.done:
 	case <-s.connected:
@@ -67,41 +69,41 @@ func (s *stream) waitForExpiry(interruption signal) (isStale bool) {
 	return false
 }
 
-func (host *Host) newMessagesRequest(key linkKey) messagesRequest {
+func (endpoint *Endpoint) newMessagesRequest(key linkKey) messagesRequest {
 	return messagesRequest{
-		Format: wireFormat, From: host.options.Self, Incarnation: host.incarnation, Link: key.kind,
-		RestoreEpoch: max(key.minRestoreEpoch, host.getRestoreEpoch()), IsLowOnSpace: host.space.isLow.Load(),
+		Format: wire.Format, From: endpoint.options.Self, Incarnation: endpoint.incarnation, Link: key.kind,
+		RestoreEpoch: max(key.minRestoreEpoch, endpoint.options.GetRestoreEpoch()), IsLowOnSpace: endpoint.options.IsLowOnSpace(),
 	}
 }
 
-func (host *Host) startStream(key linkKey, l *link, endPrevious func()) *stream {
-	bodyCtx, endBody := context.WithTimeout(host.ctx, maxStreamDuration)
+func (endpoint *Endpoint) startStream(key linkKey, l *link, endPrevious func()) *stream {
+	bodyCtx, endBody := context.WithTimeout(endpoint.ctx, maxStreamDuration)
 	started := &stream{
-		endBody: endBody, connected: make(chan struct{}), done: make(chan struct{}), staleSignal: newSignal(),
+		endBody: endBody, connected: make(chan struct{}), done: make(chan struct{}), staleSignal: wakeup.NewSignal(),
 	}
 	onRead := sync.OnceFunc(func() {
 		endPrevious()
 		close(started.connected)
 	})
-	isStarted := host.startTask(func() {
+	isStarted := endpoint.options.StartTask(func() {
 		defer close(started.done)
 		defer endBody()
-		dialed, request := host.resolvePeer(key.peer), host.newMessagesRequest(key)
-		receipts, replaceableAt := host.getReceipts(key.peer.ID), time.Now().Add(minStreamDuration)
+		dialed, request := endpoint.ResolvePeer(key.peer), endpoint.newMessagesRequest(key)
+		receipts, replaceableAt := endpoint.getReceipts(key.peer.ID), time.Now().Add(minStreamDuration)
 		onFrame := func(expectsResponse bool) frameCounts {
 			received, isOverdue := receipts.noteSentFrame(key.kind, expectsResponse)
 			if isOverdue && time.Now().After(replaceableAt) {
-				started.staleSignal.notifyReceiver()
+				started.staleSignal.NotifyReceiver()
 			}
 			return received
 		}
 		source := &frameSource{link: l, ended: bodyCtx.Done(), onRead: onRead, onFrame: onFrame}
-		source.isOutdated = func() bool { return request != host.newMessagesRequest(key) }
-		if err := host.sendStream(dialed, request, source); err != nil {
+		source.isOutdated = func() bool { return request != endpoint.newMessagesRequest(key) }
+		if err := endpoint.sendStream(dialed, request, source); err != nil {
 			endPrevious()
-			host.handleDialError(key.peer, dialed, err)
-			host.checkPeer(host.resolvePeer(key.peer))
-			host.dropMessages(key, l)
+			endpoint.handleDialError(key.peer, dialed, err)
+			endpoint.options.OnBrokenStream(endpoint.ResolvePeer(key.peer))
+			endpoint.dropMessages(key, l)
 		}
 	})
 	if !isStarted {
@@ -111,28 +113,24 @@ func (host *Host) startStream(key linkKey, l *link, endPrevious func()) *stream 
 }
 
 // dropMessages follows a failed stream. Raft resends what is needed.
-func (host *Host) dropMessages(key linkKey, l *link) {
+func (endpoint *Endpoint) dropMessages(key linkKey, l *link) {
 	// The pause keeps a dead peer from costing a dial per message.
-	_ = clock.Sleep(host.ctx, replica.TickInterval/2)
+	_ = clock.Sleep(endpoint.ctx, replica.TickInterval/2)
 	l.takeMessages(2 * maxQueuedBytes)
 	if key.kind == appendLink {
-		for _, d := range host.listDrivers() {
-			if d.leader.Load() != nil {
-				d.offerAction(func() { d.replica.ReportUnreachable(key.peer.ID) })
-			}
-		}
+		endpoint.options.OnAppendsDropped(key.peer.ID)
 	}
 }
 
-func (host *Host) sendStream(peer topology.Peer, request messagesRequest, source *frameSource) error {
-	ctx, cancel := context.WithCancel(host.ctx)
+func (endpoint *Endpoint) sendStream(peer topology.Peer, request messagesRequest, source *frameSource) error {
+	ctx, cancel := context.WithCancel(endpoint.ctx)
 	defer cancel()
 	stallTimer := time.AfterFunc(connectTimeout, cancel)
 	defer stallTimer.Stop()
-	payload := progressReader{reader: source, stallTimer: stallTimer, timeout: streamStallTimeout}
-	_, err := messagesMethod.CallStream(ctx, host.options.Client, peer, request, payload, nil)
+	payload := wire.ProgressReader{Reader: source, StallTimer: stallTimer, Timeout: streamStallTimeout}
+	_, err := messagesMethod.CallStream(ctx, endpoint.options.Client, peer, request, payload, nil)
 	if errors.Is(err, errSenderReplaced) {
-		host.fail(err)
+		endpoint.options.Fail(err)
 	}
 	return err
 }
@@ -158,11 +156,11 @@ func (source *frameSource) Read(buffer []byte) (int, error) {
 		}
 		select {
 		case <-source.ended:
-			source.unread, source.isEnded = appendFrame(nil, nil), true
+			source.unread, source.isEnded = wire.AppendFrame(nil, nil), true
 		case <-source.link.wakeup:
 			if source.isOutdated() {
-				source.link.wakeup.notifyReceiver()
-				source.unread, source.isEnded = appendFrame(nil, nil), true
+				source.link.wakeup.NotifyReceiver()
+				source.unread, source.isEnded = wire.AppendFrame(nil, nil), true
 			} else if messages := source.link.takeMessages(targetFrameBytes); len(messages) > 0 {
 				source.encodeFrame(messages)
 			}
@@ -180,7 +178,7 @@ func (source *frameSource) encodeFrame(messages []tabletMessage) {
 	isRequest := func(message tabletMessage) bool { return !message.Message.IsResponse() }
 	received := source.onFrame(slices.ContainsFunc(messages, isRequest))
 	source.content = appendMessages(source.content[:0], received, messages)
-	source.frame = appendFrame(source.frame[:0], source.content)
+	source.frame = wire.AppendFrame(source.frame[:0], source.content)
 	source.unread = source.frame
 	if len(source.frame) > maxRetainedFrameBytes {
 		source.content, source.frame = nil, nil

@@ -1,4 +1,4 @@
-package tablet
+package transport
 
 import (
 	"context"
@@ -9,7 +9,9 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"restripe/internal/base/topology"
+	"restripe/internal/base/wakeup"
 	"restripe/internal/tablet/replica"
+	"restripe/internal/tablet/wire"
 )
 
 const (
@@ -45,9 +47,9 @@ type link struct {
 	mutex       sync.Mutex
 	queue       []tabletMessage
 	queuedBytes int
-	wakeup      signal
+	wakeup      wakeup.Signal
 	// interruption ends the current stream.
-	interruption signal
+	interruption wakeup.Signal
 	// maxDelay applies to the messages that may wait.
 	maxDelay time.Duration
 	// delayTimer notifies wakeup for messages that may wait. isDelayed is set while it runs.
@@ -57,8 +59,8 @@ type link struct {
 	hasHeartbeats atomic.Bool
 }
 
-// sendMessage never blocks. It drops the message if the peer's queue is full.
-func (host *Host) sendMessage(id ID, envelope replica.Envelope) {
+// SendMessage never blocks. It drops the message if the peer's queue is full.
+func (endpoint *Endpoint) SendMessage(id wire.ID, envelope replica.Envelope) {
 	key := linkKey{peer: envelope.To}
 	if raft := envelope.Message.Raft; raft != nil {
 		// A handover must follow the append that carries the commit index.
@@ -66,41 +68,41 @@ func (host *Host) sendMessage(id ID, envelope replica.Envelope) {
 			key.kind = appendLink
 		}
 	}
-	host.getLink(key).addMessage(tabletMessage{Tablet: id, Message: envelope.Message}, envelope.MayWait)
+	endpoint.getLink(key).addMessage(tabletMessage{Tablet: id, Message: envelope.Message}, envelope.MayWait)
 }
 
 // expediteAppends sends the appends that are waiting for peers.
-func (host *Host) expediteAppends(peers []topology.Peer) {
+func (endpoint *Endpoint) expediteAppends(peers []topology.Peer) {
 	for _, peer := range peers {
-		if stored, isFound := host.links.Load(linkKey{peer: peer, kind: appendLink}); isFound {
-			stored.(*link).wakeup.notifyReceiver()
+		if stored, isFound := endpoint.links.Load(linkKey{peer: peer, kind: appendLink}); isFound {
+			stored.(*link).wakeup.NotifyReceiver()
 		}
 	}
 }
 
 // interruptStreams follows a broken stream from peer. If its process has ended, the next frame to it would be lost.
-func (host *Host) interruptStreams(peer topology.Peer) {
+func (endpoint *Endpoint) interruptStreams(peer topology.Peer) {
 	for kind := range linkKindCount {
-		if stored, isFound := host.links.Load(linkKey{peer: peer, kind: kind}); isFound {
-			stored.(*link).interruption.notifyReceiver()
+		if stored, isFound := endpoint.links.Load(linkKey{peer: peer, kind: kind}); isFound {
+			stored.(*link).interruption.NotifyReceiver()
 		}
 	}
 }
 
-func (host *Host) getReceipts(id topology.NodeID) *peerReceipts {
-	stored, _ := host.receipts.LoadOrStore(id, &peerReceipts{})
+func (endpoint *Endpoint) getReceipts(id topology.NodeID) *peerReceipts {
+	stored, _ := endpoint.receipts.LoadOrStore(id, &peerReceipts{})
 	return stored.(*peerReceipts)
 }
 
-func (host *Host) getLink(key linkKey) *link {
-	stored, isFound := host.links.Load(key)
+func (endpoint *Endpoint) getLink(key linkKey) *link {
+	stored, isFound := endpoint.links.Load(key)
 	if !isFound {
-		created := &link{wakeup: newSignal(), interruption: newSignal(), maxDelay: maxHeartbeatDelay}
+		created := &link{wakeup: wakeup.NewSignal(), interruption: wakeup.NewSignal(), maxDelay: maxHeartbeatDelay}
 		if key.kind == appendLink {
 			created.maxDelay = maxAppendDelay
 		}
-		if stored, isFound = host.links.LoadOrStore(key, created); !isFound {
-			host.startTask(func() { host.runLink(key, stored.(*link)) })
+		if stored, isFound = endpoint.links.LoadOrStore(key, created); !isFound {
+			endpoint.options.StartTask(func() { endpoint.runLink(key, stored.(*link)) })
 		}
 	}
 	return stored.(*link)
@@ -117,9 +119,9 @@ func (l *link) addMessage(message tabletMessage, mayWait bool) {
 	}
 	switch {
 	case !mayWait || l.queuedBytes >= targetFrameBytes:
-		l.wakeup.notifyReceiver()
+		l.wakeup.NotifyReceiver()
 	case l.delayTimer == nil:
-		l.delayTimer, l.isDelayed = time.AfterFunc(l.maxDelay, func() { l.wakeup.notifyReceiver() }), true
+		l.delayTimer, l.isDelayed = time.AfterFunc(l.maxDelay, func() { l.wakeup.NotifyReceiver() }), true
 	case !l.isDelayed:
 		l.delayTimer.Reset(l.maxDelay)
 		l.isDelayed = true
@@ -140,7 +142,7 @@ func (l *link) takeMessages(maxBytes int) (messages []tabletMessage) {
 	}
 	messages, l.queue = l.queue[:count:count], append([]tabletMessage(nil), l.queue[count:]...)
 	if l.queuedBytes -= size; len(l.queue) > 0 {
-		l.wakeup.notifyReceiver()
+		l.wakeup.NotifyReceiver()
 	}
 	return messages
 }
@@ -148,7 +150,7 @@ func (l *link) takeMessages(maxBytes int) (messages []tabletMessage) {
 func (l *link) waitForMessage(ctx context.Context, timeout time.Duration) bool {
 	select {
 	case <-l.wakeup:
-		l.wakeup.notifyReceiver()
+		l.wakeup.NotifyReceiver()
 		return ctx.Err() == nil
 	case <-ctx.Done():
 	case <-time.After(timeout):

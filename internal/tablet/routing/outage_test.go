@@ -1,4 +1,4 @@
-package tablet
+package routing
 
 import (
 	"testing"
@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/base/errkind"
 	"restripe/internal/base/topology"
 )
 
@@ -67,14 +66,11 @@ func TestReportedOutageHoldsOnlyUntilAQuorumAnswers(t *testing.T) {
 	require.Greater(t, measureOutageDelay(r), noElectionTimeout)
 }
 
-func TestRefusedConnectionsAreReportedAsTheCause(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 3, 3, HostOptions{})
-	c.waitForCurrentMembers()
-	c.requireCall(incrementMethod, "key", 1)
-	c.crashNodes(c.nodes...)
-	_, err := getCountMethod.Call(t.Context(), c.router, testTablet, "key")
-	require.ErrorIs(t, err, errkind.Unavailable)
-	require.Regexp(t, "tablet 7 has no leader: [23] of its 3 members refuse connections", err.Error())
-	require.Regexp(t, `\(no answer from [^ ,]+(, [^ ,]+){1,2}\)`, err.Error())
+func TestOutageNamesTheVotersThatARecoveryAwaits(t *testing.T) {
+	states := []probeState{refusingMember, pausedMember, answeringMember, answeringMember, answeringMember, answeringMember, answeringMember}
+	// Member 3 answers the router, so its absence from this older reply is over.
+	states[4].absentVoters = []topology.Peer{{ID: 2, Address: "b:1"}, {ID: 1, Address: "a:1"}, {ID: 3, Address: "c:1"}}
+	r := newProbedRoute(states...)
+	require.InDelta(t, noQuorumTimeout, measureOutageDelay(r), float64(probeInterval))
+	require.Contains(t, r.outage.cause, "`restripe node declare-lost a:1 b:1 --risk-losing-writes`")
 }

@@ -1,4 +1,4 @@
-package tablet
+package routing
 
 import (
 	"context"
@@ -11,6 +11,9 @@ import (
 	"restripe/internal/base/clock"
 	"restripe/internal/base/topology"
 	"restripe/internal/rpc"
+	"restripe/internal/tablet/latency"
+	"restripe/internal/tablet/replica"
+	"restripe/internal/tablet/wire"
 )
 
 // Delays are counted in probe rounds, which leaves out pauses and starvation of this process.
@@ -53,11 +56,11 @@ type probeState struct {
 	quickProbeAt time.Time
 	// absentVoters are those for which the node's recovery was waiting at its last reply.
 	absentVoters []topology.Peer
-	// recordFailure is callReply.RecordFailure of that reply.
+	// recordFailure is wire.CallReply.RecordFailure of that reply.
 	recordFailure string
 }
 
-func classifyProbe(reply callReply, err error) probeResult {
+func classifyProbe(reply wire.CallReply, err error) probeResult {
 	switch {
 	case errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled):
 		return resultTimeout
@@ -141,7 +144,7 @@ func (r *route) watchSlowLeader() (isReplying bool) {
 	if r.target == nil || r.target.isSuspect || r.router.packetChecks.dropsLargePackets(r.target.path) {
 		return false
 	}
-	if time.Since(r.leaderRepliedAt)+probeInterval < r.probeRoundTrip.getTimeout() {
+	if time.Since(r.leaderRepliedAt)+probeInterval < r.probeRoundTrip.GetTimeout() {
 		return true
 	}
 	state, members := r.probes[r.target.path], r.membership.Peers
@@ -195,16 +198,16 @@ func (r *route) startProbe(p path) {
 	go func() {
 		defer cancel()
 		sentAt := time.Now()
-		reply, err := r.sendRequest(ctx, p, callRequest{})
+		reply, err := r.sendRequest(ctx, p, wire.CallRequest{})
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		if state.isInFlight, state.result = false, classifyProbe(reply, err); state.result != resultTimeout {
 			state.silence = 0
 		}
 		roundTrip := time.Since(sentAt)
-		state.quickProbeAt = time.Now().Add(lateFactor * roundTrip)
+		state.quickProbeAt = time.Now().Add(latency.LateFactor * roundTrip)
 		if state.result == resultLeader {
-			r.probeRoundTrip.addSample(roundTrip)
+			r.probeRoundTrip.AddSample(roundTrip)
 			if r.router.pinsRestoreEpoch {
 				r.router.pinnedRestoreEpoch.CompareAndSwap(nil, new(reply.RestoreEpoch))
 			}
@@ -219,8 +222,8 @@ func (r *route) startProbe(p path) {
 	}()
 }
 
-func (r *route) handleProbeReply(p path, reply callReply) {
-	for _, membership := range []Membership{reply.Membership, reply.RecordedMembership} {
+func (r *route) handleProbeReply(p path, reply wire.CallReply) {
+	for _, membership := range []replica.Membership{reply.Membership, reply.RecordedMembership} {
 		if membership.Index > r.membership.Index {
 			r.membership = membership
 		}

@@ -1,4 +1,4 @@
-package tablet
+package transport
 
 import (
 	"sync"

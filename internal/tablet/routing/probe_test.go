@@ -1,4 +1,4 @@
-package tablet
+package routing
 
 import (
 	"context"
@@ -10,6 +10,8 @@ import (
 
 	"restripe/internal/base/topology"
 	"restripe/internal/rpc/rpctest"
+	"restripe/internal/tablet/replica"
+	"restripe/internal/tablet/wire"
 )
 
 func TestSlowLeaderCostsTwoProbesPerRound(t *testing.T) {
@@ -20,29 +22,29 @@ func TestSlowLeaderCostsTwoProbesPerRound(t *testing.T) {
 	var members []topology.Peer
 	var router *Router
 	for index := range memberCount {
-		endpoint := startScriptedMember(t, credentials, topology.NodeID(index+1), func(context.Context, callRequest) callReply {
+		endpoint := startScriptedMember(t, credentials, topology.NodeID(index+1), func(context.Context, wire.CallRequest) wire.CallReply {
 			probeCounts[index].Add(1)
 			if index > 0 {
-				return callReply{Membership: Membership{Index: 1}}
+				return wire.CallReply{Membership: replica.Membership{Index: 1}}
 			}
-			return callReply{IsLeader: true, Leader: topology.Peer{ID: 1}}
+			return wire.CallReply{IsLeader: true, Leader: topology.Peer{ID: 1}}
 		})
 		members, router = append(members, endpoint.Peer), NewRouter(endpoint.Client, nil)
 	}
 	r := router.getRoute(testTablet)
-	r.membership, r.waiterCount = Membership{Index: 1, Peers: members}, 1
-	r.confirmLeader(path{node: members[0]}, callReply{})
+	r.membership, r.waiterCount = replica.Membership{Index: 1, Peers: members}, 1
+	r.confirmLeader(path{node: members[0]}, wire.CallReply{})
 	r.probes[r.target.path] = &probeState{result: resultLeader}
 	for range memberCount - 1 {
 		r.mutex.Lock()
 		r.leaderRepliedAt = time.Now().Add(-time.Hour)
 		r.mutex.Unlock()
 		r.startProbeRound(nil, false)
-		waitUntil(t, "all probes have ended", func() bool {
+		require.Eventually(t, func() bool {
 			r.mutex.Lock()
 			defer r.mutex.Unlock()
 			return !r.mayFindLeader()
-		})
+		}, 30*time.Second, 5*time.Millisecond, "all probes have ended")
 	}
 	require.EqualValues(t, memberCount-1, probeCounts[0].Load())
 	for index := 1; index < memberCount; index++ {

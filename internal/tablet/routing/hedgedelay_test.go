@@ -1,4 +1,4 @@
-package tablet
+package routing
 
 import (
 	"math"
@@ -8,6 +8,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"restripe/internal/base/topology"
+	"restripe/internal/tablet/wire"
 )
 
 // runModelView does the bookkeeping of CallView for a leader that answers after latency.
@@ -31,7 +34,7 @@ func TestQuorumReadsAreAFixedShareOfViewsAtAnyLoad(t *testing.T) {
 			router, random, hedgedCount := NewRouter(nil, nil), rand.New(rand.NewPCG(1, 2)), 0
 			for range viewCount {
 				latency := time.Duration(float64(median) * math.Exp(1.1*random.NormFloat64()))
-				if runModelView(router.getRoute(ID(random.IntN(tabletCount))), latency) {
+				if runModelView(router.getRoute(wire.ID(random.IntN(tabletCount))), latency) {
 					hedgedCount++
 				}
 			}
@@ -48,5 +51,32 @@ func TestSilentLeaderRaisesTheHedgeDelayOnce(t *testing.T) {
 			r.noteQuorumRead()
 		}
 		require.InEpsilon(t, (1+hedgeDelayStep)*float64(minQuorumReadDelay), r.router.quorumReadDelay.getDelay(), 0.001)
+	})
+}
+
+func TestQuorumReadWaitsWhileTheLeaderAnswersOtherCalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, startedAt := newRoute(&Router{}, testTablet), time.Now()
+		go func() {
+			for range 100 {
+				time.Sleep(10 * time.Millisecond)
+				r.noteLeaderReply(wire.CallReply{})
+			}
+		}()
+		require.NoError(t, r.waitForLeaderSilence(t.Context(), startedAt))
+		require.Equal(t, time.Second+minQuorumReadDelay, time.Since(startedAt))
+	})
+}
+
+func TestRepliesToProbesDoNotPostponeAQuorumRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, startedAt := newRoute(&Router{}, testTablet), time.Now()
+		time.AfterFunc(minQuorumReadDelay/2, func() {
+			r.mutex.Lock()
+			defer r.mutex.Unlock()
+			r.handleProbeReply(path{}, wire.CallReply{IsLeader: true, Leader: topology.Peer{ID: 1}})
+		})
+		require.NoError(t, r.waitForLeaderSilence(t.Context(), startedAt))
+		require.Equal(t, minQuorumReadDelay, time.Since(startedAt))
 	})
 }

@@ -1,4 +1,4 @@
-package tablet
+package transport
 
 import (
 	"slices"
@@ -10,10 +10,10 @@ import (
 	"restripe/internal/tablet/replica"
 )
 
-// delayedAppends expedites the appends that a leader has let wait, once the fastest quorum has not committed their
+// DelayedAppends expedites the appends that a leader has let wait, once the fastest quorum has not committed their
 // entries in replica.MaxMessageDelay. It belongs to the goroutine of a driver. See journal/message-batching.md.
-type delayedAppends struct {
-	expedite func([]topology.Peer)
+type DelayedAppends struct {
+	endpoint *Endpoint
 	// peers have been sent such appends, up to the entry lastIndex.
 	peers     []topology.Peer
 	lastIndex uint64
@@ -22,13 +22,18 @@ type delayedAppends struct {
 	awaitedIndex uint64
 }
 
-func newDelayedAppends(expedite func([]topology.Peer)) *delayedAppends {
+// NewDelayedAppends returns the DelayedAppends of one replica.
+func (endpoint *Endpoint) NewDelayedAppends() *DelayedAppends {
 	timer := time.NewTimer(time.Hour)
 	timer.Stop()
-	return &delayedAppends{expedite: expedite, timer: timer}
+	return &DelayedAppends{endpoint: endpoint, timer: timer}
 }
 
-func (appends *delayedAppends) noteEnvelope(envelope replica.Envelope) {
+// WatchTimer returns the channel whose value asks for a call of ExpediteAll.
+func (appends *DelayedAppends) WatchTimer() <-chan time.Time { return appends.timer.C }
+
+// NoteEnvelope follows the SendMessage of envelope.
+func (appends *DelayedAppends) NoteEnvelope(envelope replica.Envelope) {
 	raft := envelope.Message.Raft
 	if !envelope.MayWait || raft == nil || raft.Body.GetType() != raftpb.MsgApp {
 		return
@@ -39,8 +44,8 @@ func (appends *delayedAppends) noteEnvelope(envelope replica.Envelope) {
 	appends.lastIndex = raft.Body.GetIndex() + uint64(len(raft.Body.GetEntries()))
 }
 
-// updateTimer follows each flush of the replica.
-func (appends *delayedAppends) updateTimer(appliedIndex uint64) {
+// UpdateTimer follows each flush of the replica.
+func (appends *DelayedAppends) UpdateTimer(appliedIndex uint64) {
 	if appends.awaitedIndex != 0 && appliedIndex >= appends.awaitedIndex {
 		appends.stopTimer()
 	}
@@ -50,14 +55,14 @@ func (appends *delayedAppends) updateTimer(appliedIndex uint64) {
 	}
 }
 
-func (appends *delayedAppends) stopTimer() {
+func (appends *DelayedAppends) stopTimer() {
 	appends.timer.Stop()
 	appends.awaitedIndex = 0
 }
 
-// expediteAll follows the timer, and precedes a handover.
-func (appends *delayedAppends) expediteAll() {
+// ExpediteAll follows the timer, and precedes a handover.
+func (appends *DelayedAppends) ExpediteAll() {
 	appends.stopTimer()
-	appends.expedite(appends.peers)
+	appends.endpoint.expediteAppends(appends.peers)
 	appends.peers, appends.lastIndex = appends.peers[:0], 0
 }

@@ -1,4 +1,4 @@
-package tablet
+package routing
 
 import (
 	"context"
@@ -15,6 +15,8 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/rpc"
 	"restripe/internal/rpc/rpctest"
+	"restripe/internal/tablet/replica"
+	"restripe/internal/tablet/wire"
 )
 
 // pipeListener accepts the connections of a delayedTablet.
@@ -60,13 +62,13 @@ func (delayed *delayedTablet) setDelay(delay time.Duration) {
 
 func (delayed *delayedTablet) makeCalls(t *testing.T, callCount int) {
 	for range callCount {
-		_, err := scriptedMethod.Call(t.Context(), delayed.router, testTablet, "")
+		_, err := Call[int64](t.Context(), delayed.router, testTablet, scriptedMethod, "")
 		require.NoError(t, err)
 	}
 }
 
-func (delayed *delayedTablet) answerCall(ctx context.Context, self topology.Peer, members []topology.Peer, request callRequest) (callReply, error) {
-	reply, delay := callReply{Term: 1, Applied: 1, Membership: Membership{Index: 1, Peers: members}}, delayed.leaderDelay.Load()
+func (delayed *delayedTablet) answerCall(ctx context.Context, self topology.Peer, members []topology.Peer, request wire.CallRequest) (wire.CallReply, error) {
+	reply, delay := wire.CallReply{Term: 1, Applied: 1, Membership: replica.Membership{Index: 1, Peers: members}}, delayed.leaderDelay.Load()
 	if self != members[0] {
 		delayed.followerProbeCount.Add(1)
 		delay = delayed.followerDelay.Load()
@@ -75,7 +77,7 @@ func (delayed *delayedTablet) answerCall(ctx context.Context, self topology.Peer
 		reply.Leader, reply.IsLeader = members[0], self == members[0]
 	}
 	if request.Method != "" && reply.IsLeader {
-		reply.Disposition, reply.Body = dispositionAnswered, []byte{0}
+		reply.Disposition, reply.Body = wire.DispositionAnswered, []byte{0}
 		delay *= 2
 	}
 	return reply, clock.Sleep(ctx, time.Duration(delay))
@@ -89,7 +91,7 @@ func runDelayedTablet(t *testing.T, test func(*testing.T, *delayedTablet)) {
 			self := topology.Peer{ID: topology.NodeID(index + 1), Address: string(rune('a' + index))}
 			listener, server := make(pipeListener, 64), rpc.NewServer(self.ID, credentials, &rpc.Meter{})
 			members[index], delayed.listeners[self.Address] = self, listener
-			callMethod.Handle(server, func(ctx context.Context, request callRequest) (callReply, error) {
+			wire.CallMethod.Handle(server, func(ctx context.Context, request wire.CallRequest) (wire.CallReply, error) {
 				return delayed.answerCall(ctx, self, members, request)
 			})
 			go func() { _ = server.Serve(listener) }()
@@ -98,7 +100,7 @@ func runDelayedTablet(t *testing.T, test func(*testing.T, *delayedTablet)) {
 		client := rpc.NewClientWithDialer(delayed, credentials, &rpc.Meter{})
 		defer client.Close()
 		defer time.Sleep(time.Minute)
-		delayed.router = NewRouter(client, func(ID) []topology.Peer { return members })
+		delayed.router = NewRouter(client, func(wire.ID) []topology.Peer { return members })
 		test(t, delayed)
 	})
 }
@@ -140,18 +142,4 @@ func TestSlowMembersGetFewQuickProbes(t *testing.T) {
 	}
 	require.GreaterOrEqual(t, countProbes(time.Millisecond), int64(15))
 	require.LessOrEqual(t, countProbes(25*time.Millisecond), int64(4))
-}
-
-func TestTimeoutFollowsRoundTripsButNotOneStall(t *testing.T) {
-	estimate := roundTripEstimate{minTimeout: 2 * time.Millisecond, maxTimeout: 100 * time.Millisecond}
-	estimate.addSample(time.Minute)
-	require.Equal(t, estimate.minTimeout, estimate.getTimeout())
-	for _, step := range []struct{ roundTrip, expectedTimeout time.Duration }{
-		{10 * time.Millisecond, 30 * time.Millisecond}, {time.Second, estimate.maxTimeout}, {100 * time.Microsecond, estimate.minTimeout},
-	} {
-		for range 10 * roundTripSampleWindow {
-			estimate.addSample(step.roundTrip)
-		}
-		require.InEpsilon(t, step.expectedTimeout, estimate.getTimeout(), 0.01)
-	}
 }

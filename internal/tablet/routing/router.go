@@ -1,4 +1,8 @@
-package tablet
+// Package routing finds the leaders of tablets and sends calls to them.
+//
+// A call keeps its request ID from the first attempt that may have been applied, so it takes effect at most once. A
+// timeout only starts probes or a hedged read. It never decides an answer.
+package routing
 
 import (
 	"cmp"
@@ -10,11 +14,13 @@ import (
 	"time"
 
 	"restripe/internal/base/clock"
+	"restripe/internal/base/codec"
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/qos"
 	"restripe/internal/base/timing"
 	"restripe/internal/base/topology"
 	"restripe/internal/rpc"
+	"restripe/internal/tablet/wire"
 )
 
 // ErrUnknownOutcome is the kind of error of a call that may have been applied so long ago that the
@@ -33,7 +39,7 @@ const (
 // goroutines end within seconds of the last call.
 type Router struct {
 	client                                *rpc.Client
-	listCandidates                        func(ID) []topology.Peer
+	listCandidates                        func(wire.ID) []topology.Peer
 	routes                                sync.Map
 	clock                                 *clock.Shared
 	minRestoreEpoch, answeredRestoreEpoch atomic.Uint32
@@ -47,7 +53,7 @@ type Router struct {
 
 // NewRouter returns a router that starts its search for a leader at listCandidates. Candidates may
 // be stale, dead or non-members, and may have ID 0.
-func NewRouter(client *rpc.Client, listCandidates func(ID) []topology.Peer) *Router {
+func NewRouter(client *rpc.Client, listCandidates func(wire.ID) []topology.Peer) *Router {
 	return &Router{client: client, listCandidates: listCandidates, clock: clock.NewShared()}
 }
 
@@ -65,7 +71,10 @@ func (router *Router) SetRestoreEpochPinning(isEnabled bool) { router.pinsRestor
 // GetAnsweredRestoreEpoch returns the restore epoch of the leader that has answered a call last.
 func (router *Router) GetAnsweredRestoreEpoch() uint32 { return router.answeredRestoreEpoch.Load() }
 
-func (router *Router) getRoute(id ID) *route {
+// GetClock returns the cluster time as the leaders have reported it. It has no time before the first answer.
+func (router *Router) GetClock() *clock.Shared { return router.clock }
+
+func (router *Router) getRoute(id wire.ID) *route {
 	stored, isFound := router.routes.Load(id)
 	if !isFound {
 		stored, _ = router.routes.LoadOrStore(id, newRoute(router, id))
@@ -80,21 +89,37 @@ type path struct {
 
 func (p path) getFirstHop() topology.Peer { return cmp.Or(p.relay, p.node) }
 
-func (r *route) sendRequest(ctx context.Context, p path, request callRequest) (callReply, error) {
-	request.Format, request.Tablet, request.MinRestoreEpoch = wireFormat, r.id, r.router.minRestoreEpoch.Load()
+func (r *route) sendRequest(ctx context.Context, p path, request wire.CallRequest) (wire.CallReply, error) {
+	request.Format, request.Tablet, request.MinRestoreEpoch = wire.Format, r.id, r.router.minRestoreEpoch.Load()
 	if pinned := r.router.pinnedRestoreEpoch.Load(); pinned != nil {
 		request.MinRestoreEpoch, request.MaxRestoreEpoch = max(request.MinRestoreEpoch, *pinned), pinned
 	}
 	if p.relay != (topology.Peer{}) {
 		request.RelayTo = p.node.ID
 	}
-	return callMethod.Call(qos.WithClass(ctx, qos.ClassControl), r.router.client, p.getFirstHop(), request)
+	return wire.CallMethod.Call(qos.WithClass(ctx, qos.ClassControl), r.router.client, p.getFirstHop(), request)
+}
+
+// Call runs the method on the leader of a tablet, across failovers. It returns the handler's error
+// as it is, errkind.Unavailable if the tablet has no leader, or ErrUnknownOutcome.
+func Call[Response any](
+	ctx context.Context, router *Router, id wire.ID, method string, request any,
+) (response Response, err error) {
+	encoded, err := codec.TryEncode(request)
+	if err != nil {
+		return response, errkind.Invalid.Errorf("request of %s: %w", method, err)
+	}
+	body, err := router.getRoute(id).callLeader(ctx, method, encoded)
+	if err != nil {
+		return response, err
+	}
+	return codec.Decode[Response](body)
 }
 
 // callLeader keeps the RequestID once an attempt may have been applied.
 func (r *route) callLeader(ctx context.Context, method string, body []byte) ([]byte, error) {
 	defer timing.GetTrace(ctx).StartWait(timing.MetadataPhase).Finish()
-	request := callRequest{Method: method, Body: body}
+	request := wire.CallRequest{Method: method, Body: body}
 	_, _ = rand.Read(request.Request.Random[:])
 	mayBeApplied, stepCount := false, r.router.clock.CountForwardSteps()
 	for range maxAttemptCount {
@@ -120,7 +145,7 @@ func (r *route) callLeader(ctx context.Context, method string, body []byte) ([]b
 		case err != nil:
 			mayBeApplied = mayBeApplied || mayHaveRun && !errors.Is(err, rpc.ErrNotDelivered)
 			r.suspectTarget(destination)
-		case reply.Disposition == dispositionAnswered:
+		case reply.Disposition == wire.DispositionAnswered:
 			r.router.answeredRestoreEpoch.Store(reply.RestoreEpoch)
 			r.noteLeaderReply(reply)
 			// An earlier attempt could still arrive, and must then find the outcome.
@@ -131,12 +156,12 @@ func (r *route) callLeader(ctx context.Context, method string, body []byte) ([]b
 				err = r.router.recheckAfterRead(ctx, stepCount)
 			}
 			return reply.Body, cmp.Or(err, reply.Error.DecodeError())
-		case reply.Disposition == dispositionExpired && mayBeApplied:
+		case reply.Disposition == wire.DispositionExpired && mayBeApplied:
 			return nil, ErrUnknownOutcome.Errorf("%s on tablet %d was retried beyond the deduplication horizon", method, r.id)
-		case reply.Disposition == dispositionExpired || reply.Disposition == dispositionLate:
+		case reply.Disposition == wire.DispositionExpired || reply.Disposition == wire.DispositionLate:
 			r.noteLeaderReply(reply)
 		default:
-			mayBeApplied = mayBeApplied || reply.Disposition == dispositionInterrupted
+			mayBeApplied = mayBeApplied || reply.Disposition == wire.DispositionInterrupted
 			r.suspectTarget(destination)
 		}
 	}
@@ -144,7 +169,7 @@ func (r *route) callLeader(ctx context.Context, method string, body []byte) ([]b
 }
 
 // attemptCall has no timeout. It ends when the probes have found a better target, or no leader.
-func (r *route) attemptCall(ctx context.Context, destination *target, request callRequest) (callReply, error) {
+func (r *route) attemptCall(ctx context.Context, destination *target, request wire.CallRequest) (wire.CallReply, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(destination.ctx, cancel)()
@@ -154,13 +179,13 @@ func (r *route) attemptCall(ctx context.Context, destination *target, request ca
 	})
 	defer slowTimer.Stop()
 	sentAt := time.Now()
-	request.CallerClock = readWallClock()
+	request.CallerClock = wire.ReadWallClock()
 	reply, err := r.sendRequest(ctx, destination.path, request)
 	if err == nil {
 		r.noteCallDuration(time.Since(sentAt))
 	}
 	if err == nil && reply.UnixMicroseconds != 0 {
-		r.router.clock.ApplyReading(reply.getReading(sentAt))
+		r.router.clock.ApplyReading(getReading(reply, sentAt))
 	}
 	if err != nil && ctx.Err() != nil {
 		err = errkind.Unavailable.Errorf("%w", err)
@@ -169,6 +194,6 @@ func (r *route) attemptCall(ctx context.Context, destination *target, request ca
 }
 
 // getReading returns the time in a reply that has just arrived.
-func (reply callReply) getReading(sentAt time.Time) clock.Reading {
+func getReading(reply wire.CallReply, sentAt time.Time) clock.Reading {
 	return clock.Reading{WallTime: time.UnixMicro(reply.UnixMicroseconds), SentAt: sentAt, ReceivedAt: time.Now()}
 }

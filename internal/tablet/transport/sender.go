@@ -1,4 +1,4 @@
-package tablet
+package transport
 
 import (
 	"context"
@@ -48,67 +48,55 @@ func (senders *senderTable) isAdmitted(sender topology.Peer) bool {
 	return address == sender.Address
 }
 
-func (host *Host) receiveAddressRequest(context.Context, struct{}) (string, error) {
-	return host.options.Self.Address, nil
+func (endpoint *Endpoint) receiveAddressRequest(context.Context, struct{}) (string, error) {
+	return endpoint.options.Self.Address, nil
 }
 
 // admitSender fails if a server with the ID of sender may be running at another address, or has done so since senderIncarnation began.
-func (host *Host) admitSender(ctx context.Context, sender topology.Peer, senderIncarnation incarnation) error {
-	if _, isReplaced := host.senders.replaced.Load(senderIncarnation); isReplaced {
+func (endpoint *Endpoint) admitSender(ctx context.Context, sender topology.Peer, senderIncarnation incarnation) error {
+	if _, isReplaced := endpoint.senders.replaced.Load(senderIncarnation); isReplaced {
 		return errSenderReplaced.Errorf("a server on a copy of this directory has acted as node %s since this one started: start only one of them", sender.ID)
 	}
-	host.senders.incarnations.Store(sender, senderIncarnation)
-	host.senders.silentSince.Delete(sender)
-	admitted, isKnown := host.senders.addresses.Load(sender.ID)
+	endpoint.senders.incarnations.Store(sender, senderIncarnation)
+	endpoint.senders.silentSince.Delete(sender)
+	admitted, isKnown := endpoint.senders.addresses.Load(sender.ID)
 	if admitted == sender.Address {
 		return nil
 	}
-	others := host.listMemberAddresses(sender.ID)
+	others := endpoint.options.ListMemberAddresses(sender.ID)
 	isRecorded := slices.Contains(others, sender.Address)
 	if isKnown {
 		others = []string{admitted.(string)}
 	}
 	for _, address := range others {
-		if address != sender.Address && !host.mayReplaceSender(ctx, topology.Peer{ID: sender.ID, Address: address}, sender, isRecorded) {
+		if address != sender.Address && !endpoint.mayReplaceSender(ctx, topology.Peer{ID: sender.ID, Address: address}, sender, isRecorded) {
 			return errkind.Conflict.Errorf("node %s may still run at %s, so its messages from %s are refused", sender.ID, address, sender.Address)
 		}
 	}
 	// If a concurrent call has admitted another address, the check of each frame refuses this one.
-	_, exists := host.senders.addresses.LoadOrStore(sender.ID, sender.Address)
-	if exists && host.senders.addresses.CompareAndSwap(sender.ID, admitted, sender.Address) {
-		formerIncarnation, _ := host.senders.incarnations.Load(topology.Peer{ID: sender.ID, Address: admitted.(string)})
-		host.senders.replaced.Store(formerIncarnation, struct{}{})
+	_, exists := endpoint.senders.addresses.LoadOrStore(sender.ID, sender.Address)
+	if exists && endpoint.senders.addresses.CompareAndSwap(sender.ID, admitted, sender.Address) {
+		formerIncarnation, _ := endpoint.senders.incarnations.Load(topology.Peer{ID: sender.ID, Address: admitted.(string)})
+		endpoint.senders.replaced.Store(formerIncarnation, struct{}{})
 	}
 	return nil
 }
 
 // mayReplaceSender reports whether former has stopped, or is the same server as sender. Its silence suffices at once
 // if isRecorded, which means that a membership has the address of sender.
-func (host *Host) mayReplaceSender(ctx context.Context, former, sender topology.Peer, isRecorded bool) bool {
+func (endpoint *Endpoint) mayReplaceSender(ctx context.Context, former, sender topology.Peer, isRecorded bool) bool {
 	callCtx, cancel := context.WithTimeout(ctx, addressCallTimeout)
 	defer cancel()
-	address, err := addressMethod.Call(callCtx, host.options.Client, former, struct{}{})
+	address, err := addressMethod.Call(callCtx, endpoint.options.Client, former, struct{}{})
 	switch {
 	case ctx.Err() != nil:
 		return false
 	case err == nil:
-		host.senders.silentSince.Delete(former)
+		endpoint.senders.silentSince.Delete(former)
 		return address == sender.Address
 	case isRecorded || errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, rpc.ErrWrongNode):
 		return true
 	}
-	since, _ := host.senders.silentSince.LoadOrStore(former, time.Now())
+	since, _ := endpoint.senders.silentSince.LoadOrStore(former, time.Now())
 	return time.Since(since.(time.Time)) >= senderSilenceTimeout
-}
-
-// listMemberAddresses returns the addresses of node id in the memberships of the host's replicas.
-func (host *Host) listMemberAddresses(id topology.NodeID) (addresses []string) {
-	for _, d := range host.listDrivers() {
-		for _, peer := range d.status.Load().Membership.Peers {
-			if peer.ID == id && !slices.Contains(addresses, peer.Address) {
-				addresses = append(addresses, peer.Address)
-			}
-		}
-	}
-	return addresses
 }

@@ -1,4 +1,4 @@
-package tablet
+package routing
 
 import (
 	"context"
@@ -7,7 +7,10 @@ import (
 
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/topology"
+	"restripe/internal/tablet/kv"
+	"restripe/internal/tablet/latency"
 	"restripe/internal/tablet/replica"
+	"restripe/internal/tablet/wire"
 )
 
 const (
@@ -31,7 +34,7 @@ type target struct {
 // route tracks the leader of one tablet. While any call waits, one goroutine probes the members.
 type route struct {
 	router *Router
-	id     ID
+	id     wire.ID
 
 	mutex  sync.Mutex
 	target *target
@@ -48,7 +51,7 @@ type route struct {
 	// hedgedAt is the start of the last quorum read that has counted towards Router.quorumReadDelay.
 	hedgedAt time.Time
 	// releasedIDs await the next call of releaseMethod.
-	releasedIDs []RequestID
+	releasedIDs []kv.RequestID
 
 	waiterCount  int
 	isMonitoring bool
@@ -57,17 +60,17 @@ type route struct {
 	// probedMemberIndex rotates the probes of watchSlowLeader over the members.
 	probedMemberIndex int
 	// probeRoundTrip is that of the probes that a leader has answered. Its timeout applies to calls.
-	probeRoundTrip roundTripEstimate
+	probeRoundTrip latency.Estimate
 	// viewRoundTrip is that of the calls of CallView that a leader has answered, and of confirmed quorum reads.
 	// A quorum read starts after its timeout.
-	viewRoundTrip roundTripEstimate
+	viewRoundTrip latency.Estimate
 }
 
-func newRoute(router *Router, id ID) *route {
+func newRoute(router *Router, id wire.ID) *route {
 	return &route{
 		router: router, id: id, changed: make(chan struct{}), probes: map[path]*probeState{},
-		probeRoundTrip: roundTripEstimate{minTimeout: minSlowCallDelay, maxTimeout: probeTimeout},
-		viewRoundTrip:  roundTripEstimate{minTimeout: minQuorumReadDelay, maxTimeout: probeTimeout},
+		probeRoundTrip: latency.Estimate{MinTimeout: minSlowCallDelay, MaxTimeout: probeTimeout},
+		viewRoundTrip:  latency.Estimate{MinTimeout: minQuorumReadDelay, MaxTimeout: probeTimeout},
 	}
 }
 
@@ -124,7 +127,7 @@ func (r *route) suspectTarget(destination *target) {
 	destination.isSuspect = true
 }
 
-func (r *route) noteLeaderReply(reply callReply) {
+func (r *route) noteLeaderReply(reply wire.CallReply) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	now := time.Now()
@@ -134,14 +137,14 @@ func (r *route) noteLeaderReply(reply callReply) {
 func (r *route) getSlowCallDelay() time.Duration {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.probeRoundTrip.getTimeout()
+	return r.probeRoundTrip.GetTimeout()
 }
 
 // noteCallDuration lets the estimate fall after an overload, when no probes run. A probe would have been no slower than the call.
 func (r *route) noteCallDuration(duration time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.probeRoundTrip.addSample(min(duration, r.probeRoundTrip.mean))
+	r.probeRoundTrip.AddSample(min(duration, r.probeRoundTrip.GetMean()))
 }
 
 // addWaiter keeps the probes running until removeWaiter is called.
@@ -177,7 +180,7 @@ func (r *route) wakeWaiters() {
 }
 
 // confirmLeader keeps a working path to the same leader, so that its slow calls go on.
-func (r *route) confirmLeader(p path, reply callReply) {
+func (r *route) confirmLeader(p path, reply wire.CallReply) {
 	now := time.Now()
 	r.term, r.outage = reply.Term, outage{}
 	r.baseIndex, r.leaderRepliedAt = reply.Applied, now
