@@ -20,17 +20,22 @@ type arena struct {
 	buffers    []shard.Buffer
 }
 
+// allocateBuffer returns a buffer of blockCount blocks, whose content is undefined.
 func (owner *arena) allocateBuffer() shard.Buffer {
 	buffer := shard.AllocateBuffer(owner.blockCount)
-	owner.buffers = append(owner.buffers, buffer)
+	owner.adoptBuffer(buffer)
 	return buffer
 }
+
+// adoptBuffer takes the ownership of buffer.
+func (owner *arena) adoptBuffer(buffer shard.Buffer) { owner.buffers = append(owner.buffers, buffer) }
 
 // detachBuffer passes the ownership of buffer to the caller.
 func (owner *arena) detachBuffer(buffer shard.Buffer) {
 	owner.buffers = slices.DeleteFunc(owner.buffers, func(owned shard.Buffer) bool { return &owned[0] == &buffer[0] })
 }
 
+// releaseBuffers returns all buffers of the arena to the pool.
 func (owner *arena) releaseBuffers() {
 	shard.ReleaseBuffers(owner.buffers...)
 	owner.buffers = nil
@@ -69,6 +74,7 @@ func addSignature(signature, buffer shard.Buffer, ranges shard.Ranges, seed uint
 	}
 }
 
+// newSignature returns the signature of no blocks.
 func newSignature() shard.Buffer { return make(shard.Buffer, shard.GetBufferSize(1)) }
 
 // verifyProducts detects a memory or processor fault in multiplyBuffers, also where the linear digests cannot:

@@ -371,7 +371,7 @@ func (current *attempt) fetchInput(ctx context.Context, input *fetch) (buffer sh
 	case source.IsDown:
 		timeout = downReadTimeout
 	case current.waitsForSources:
-		if buffer = current.client.local.inputs.takeInput(terms, current.ranges); buffer == nil {
+		if buffer = current.inputs.takeInput(terms, current.ranges); buffer == nil {
 			err = current.client.callUntilAnswered(ctx, source.Peer, readInput)
 		}
 		return buffer, unreadTags, err
@@ -394,7 +394,7 @@ func (current *attempt) recordResult(result fetchResult) {
 	result.fetch.isDone, result.fetch.buffer, result.fetch.isVerified = true, result.buffer, result.isVerified
 	result.fetch.unreadTags, result.fetch.duration = result.unreadTags, time.Since(result.fetch.startedAt)
 	if result.err == nil {
-		current.buffers = append(current.buffers, result.buffer)
+		current.adoptBuffer(result.buffer)
 		current.progress.FinishTransfers(1)
 	}
 	if isAbandoned := errors.Is(result.err, context.Canceled); result.err == nil || isAbandoned {

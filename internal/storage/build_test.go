@@ -39,7 +39,7 @@ func (volume *testVolume) convertLayout(profile erasure.Profile, reencode bool) 
 	layout, pending := volume.planLayout(profile)
 	request := volume.newBuildRequest(pending)
 	request.Reencode = reencode
-	report, err := volume.client.BuildShards(volume.t.Context(), request)
+	report, err := storage.BuildShards(volume.t.Context(), volume.client, request)
 	require.NoError(volume.t, err)
 	require.Zero(volume.t, report)
 	volume.commitLayout(layout)

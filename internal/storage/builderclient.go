@@ -4,14 +4,15 @@ import (
 	"context"
 
 	"restripe/internal/base/topology"
+	"restripe/internal/rpc"
 	"restripe/internal/shard"
 )
 
-// NewBuilderClient returns a client for throttled work of the node self, which serves the service. The duration of its calls
-// depends on the cap, so they are not hedged, and they last for as long as their peer is reachable.
-func (service *Service) NewBuilderClient(self topology.Peer) *Client {
-	client := NewClient(service.client.rpc)
-	client.local, client.builder = service, &self
+// NewThrottledClient returns a client for throttled work of the node local, whose address is self. The duration of its
+// calls depends on the cap, so they are not hedged, and they last for as long as their peer is reachable.
+func NewThrottledClient(rpcClient *rpc.Client, local LocalNode, self topology.Peer) *Client {
+	client := NewClient(rpcClient)
+	client.local, client.builder = local, &self
 	return client
 }
 

@@ -25,12 +25,12 @@ func (layout BuildLayout) newPlanRequest(usedSlots int, computeNode topology.Nod
 	}
 }
 
-func (layout BuildLayout) planRows(usedSlots int, computeNode topology.NodeID) (*candidatePlan, error) {
-	plan, err := newPlan(layout.newPlanRequest(usedSlots, computeNode), layout.Sources, isUp)
+func (layout BuildLayout) planRows(usedSlots int, computeNode topology.NodeID) (*sourcePlan, error) {
+	plan, err := newSourcePlan(layout.newPlanRequest(usedSlots, computeNode), layout.Sources, isUp)
 	if err != nil {
 		return nil, errkind.Unavailable.Errorf("plan the build: %w", err)
 	}
-	return plan, nil
+	return &plan, nil
 }
 
 func (layout BuildLayout) findPeer(node topology.NodeID) (peer topology.Peer, isListed bool) {

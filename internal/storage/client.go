@@ -19,8 +19,8 @@ import (
 type Client struct {
 	rpc *rpc.Client
 	// local, if not nil, serves the shards of this process without a socket.
-	local *Service
-	// builder is nil unless the client comes from NewBuilderClient.
+	local LocalNode
+	// builder is nil unless the client comes from NewThrottledClient.
 	builder      *topology.Peer
 	latencies    readLatencies
 	readCounts   successCounts
@@ -31,6 +31,19 @@ type Client struct {
 	// A holder of memberMemory may wait for decodeMemory, and never the reverse.
 	memberMemory *budget.SizeClassPool
 	cache        *extentCache
+}
+
+// LocalNode is the storage node of the client's own process. The caller of each method has budgeted its memory.
+type LocalNode interface {
+	GetNodeID() topology.NodeID
+	// ReadCombination, ReadAndDerive and WriteOutputs do the work of the read, shared read and write methods.
+	ReadCombination(context.Context, *arena, readRequest) (shard.Buffer, shard.TagSum, error)
+	ReadAndDerive(context.Context, *arena, sharedReadRequest) (shard.Buffer, error)
+	WriteOutputs(context.Context, *arena, writeRequest, []shard.Buffer) error
+	// HasSlowReads reports whether the latest disk read of a repair took at least slowReadDuration.
+	HasSlowReads() bool
+	// RequireResponsiveDisk returns an errkind.Unavailable error while the disk hangs.
+	RequireResponsiveDisk(context.Context) error
 }
 
 // NewClient returns a client that calls nodes through client.
@@ -73,14 +86,14 @@ func (client *Client) sendWrite(ctx context.Context, peer topology.Peer, write N
 }
 
 func (client *Client) isLocal(peer topology.Peer) bool {
-	return client.local != nil && client.local.self == peer.ID
+	return client.local != nil && client.local.GetNodeID() == peer.ID
 }
 
 func (client *Client) writeOutputs(ctx context.Context, peer topology.Peer, request writeRequest, values []shard.Buffer) error {
 	if client.isLocal(peer) {
 		owner := &arena{blockCount: request.Ranges.CountBlocks()}
 		defer owner.releaseBuffers()
-		return client.local.writeOutputs(ctx, owner, request, values)
+		return client.local.WriteOutputs(ctx, owner, request, values)
 	}
 	return rpc.RepeatIfStale(func() error {
 		report, err := writeMethod.CallStream(ctx, client.rpc, peer, request, rpc.NewPayload(shard.GetByteSlices(values)...), nil)
@@ -102,8 +115,8 @@ func (client *Client) readWithUnreadTags(ctx context.Context, peer topology.Peer
 	owner := &arena{blockCount: request.Ranges.CountBlocks()}
 	defer owner.releaseBuffers()
 	if client.isLocal(peer) {
-		sum, unreadTags, err = client.local.readCombination(ctx, owner, request)
-		client.slowSources.recordReport(peer.ID, client.local.hasSlowReads.Load())
+		sum, unreadTags, err = client.local.ReadCombination(ctx, owner, request)
+		client.slowSources.recordReport(peer.ID, client.local.HasSlowReads())
 	} else {
 		receiveSum := func(report sourceReport, payload io.Reader) error {
 			if err := report.getError(); err != nil {
@@ -231,6 +244,7 @@ func (client *Client) verifyHoles(ctx context.Context, location Location, expect
 	return err
 }
 
+// iteratePieces yields consecutive parts of ranges with at most maxBlocks each.
 func iteratePieces(ranges shard.Ranges, maxBlocks int64) iter.Seq[shard.Ranges] {
 	return func(yield func(shard.Ranges) bool) {
 		for len(ranges) > 0 {

@@ -31,7 +31,7 @@ const (
 
 // executor runs one batch of a job on the node that computes its rows.
 type executor struct {
-	service *Service
+	builder *Builder
 	layout  BuildLayout
 	class   qos.Class
 	self    topology.Peer
@@ -42,15 +42,16 @@ type executor struct {
 	report build.Report
 }
 
-func (service *Service) newExecutor(layout BuildLayout, class qos.Class) (*executor, error) {
+func (builder *Builder) newExecutor(layout BuildLayout, class qos.Class) (*executor, error) {
 	if len(layout.Sources) == 0 || class >= qos.ClassCount {
 		return nil, errkind.Invalid.Errorf("the build has %d sources and class %d", len(layout.Sources), class)
 	}
-	self, isListed := layout.findPeer(service.self)
+	node := builder.client.local.GetNodeID()
+	self, isListed := layout.findPeer(node)
 	if !isListed {
-		return nil, errkind.Invalid.Errorf("node %s holds no source or target of the build", service.self)
+		return nil, errkind.Invalid.Errorf("node %s holds no source or target of the build", node)
 	}
-	return &executor{service: service, layout: layout, class: class, self: self}, nil
+	return &executor{builder: builder, layout: layout, class: class, self: self}, nil
 }
 
 func (batch *executor) finishBatch(err error) build.Report {
@@ -95,12 +96,12 @@ func (batch *executor) buildBatch(ctx context.Context, rows shard.RowSet) error 
 func (batch *executor) deriveRows(ctx context.Context, peer topology.Peer, rows shard.RowSet) error {
 	var report build.Report
 	request := batchRequest{batch.layout.selectTargets(peer.ID), batch.class, rows}
-	err := batch.service.client.callUntilAnswered(ctx, peer, func(ctx context.Context) (err error) {
+	err := batch.builder.client.callUntilAnswered(ctx, peer, func(ctx context.Context) (err error) {
 		if peer == batch.self {
 			// The reads that replace a damaged local source thus count as progress of the batch.
-			report, err = batch.service.deriveBatch(ctx, request)
+			report, err = batch.builder.DeriveBatch(ctx, request)
 		} else {
-			report, err = deriveMethod.Call(ctx, batch.service.client.rpc, peer, request)
+			report, err = deriveMethod.Call(ctx, batch.builder.client.rpc, peer, request)
 		}
 		return err
 	})
@@ -147,7 +148,7 @@ func (batch *executor) computeRows(ctx context.Context, rows shard.RowSet) error
 		return validateBlockCount(blockCount)
 	}
 	parts, ctx := errgroup.WithContext(qos.WithClass(ctx, batch.class))
-	for _, group := range batch.layout.groupRows(rows, batch.self.ID) {
+	for _, group := range groupRows(batch.layout, rows, batch.self.ID) {
 		parts.Go(func() error { return batch.buildRows(ctx, group, shard.RowSet(group).GetRanges()) })
 	}
 	return parts.Wait()
@@ -173,9 +174,9 @@ func (batch *executor) buildRows(ctx context.Context, rows rowGroup, blocks shar
 func (batch *executor) reconstructRows(ctx context.Context, rows rowGroup, blocks shard.Ranges) error {
 	usedSlots := slices.Max(slices.Collect(maps.Keys(rows)))
 	job := &reconstruction{
-		client: batch.service.client, sources: batch.layout.Sources, deliver: batch.writeTargets, reportCorrupt: batch.reportCorrupt,
-		request: batch.layout.newPlanRequest(usedSlots, batch.service.self), builder: &batch.self, waitsForSources: batch.layout.WaitsForSources,
-		newSharedRead: batch.newSharedRead, progress: batch.progress,
+		client: batch.builder.client, sources: batch.layout.Sources, deliver: batch.writeTargets, reportCorrupt: batch.reportCorrupt,
+		request: batch.layout.newPlanRequest(usedSlots, batch.self.ID), builder: &batch.self, waitsForSources: batch.layout.WaitsForSources,
+		newSharedRead: batch.newSharedRead, progress: batch.progress, inputs: batch.builder.inputs,
 	}
 	if batch.layout.SkipsUndecodableBlocks {
 		job.skipBlocks = batch.reportUndecodable
@@ -184,7 +185,7 @@ func (batch *executor) reconstructRows(ctx context.Context, rows rowGroup, block
 	if plan, err := newPlan(job.request, job.sources, isUp); err == nil {
 		inputCount, outputCount = len(plan.Inputs), len(plan.Outputs)
 	}
-	grant, err := batch.service.buildMemory[qos.GetClass(ctx)].AcquireBytes(ctx, int64(inputCount+outputCount+1)*shard.GetBufferSize(blocks.CountBlocks()))
+	grant, err := batch.builder.memory[qos.GetClass(ctx)].AcquireBytes(ctx, int64(inputCount+outputCount+1)*shard.GetBufferSize(blocks.CountBlocks()))
 	if err != nil {
 		return err
 	}
@@ -245,17 +246,17 @@ func (batch *executor) writeTargets(ctx context.Context, current *attempt, plan 
 	close(finished)
 	if ctx.Err() != nil && batch.layout.WaitsForSources {
 		for request := range finished {
-			batch.service.finishedWrites.addWrite(request)
+			batch.builder.finishedWrites.addWrite(request)
 		}
 	}
 	return err
 }
 
 func (batch *executor) writeTarget(ctx context.Context, peer topology.Peer, request writeRequest, payload []shard.Buffer) error {
-	if batch.layout.WaitsForSources && batch.service.finishedWrites.takeWrite(request) {
+	if batch.layout.WaitsForSources && batch.builder.finishedWrites.takeWrite(request) {
 		return nil
 	}
-	client := batch.service.client
+	client := batch.builder.client
 	return client.callUntilAnswered(ctx, peer, func(ctx context.Context) error { return client.writeOutputs(ctx, peer, request, payload) })
 }
 

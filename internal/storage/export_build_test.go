@@ -22,7 +22,7 @@ type BuildRequest struct {
 type BuildReport = build.Report
 
 // BuildShards runs drivers, as a leader does, until all rows of request are built or a job has failed. Only targets build.
-func (client *Client) BuildShards(ctx context.Context, request BuildRequest) (merged BuildReport, err error) {
+func BuildShards(ctx context.Context, client *Client, request BuildRequest) (merged BuildReport, err error) {
 	if len(request.Targets) == 0 {
 		return merged, nil
 	}

@@ -207,7 +207,7 @@ func (volume *testVolume) newBuildRequest(targets []shard.ID, failedNodes ...int
 }
 
 func (volume *testVolume) buildShards(targets []shard.ID, failedNodes ...int) (storage.BuildReport, error) {
-	return volume.client.BuildShards(volume.t.Context(), volume.newBuildRequest(targets, failedNodes...))
+	return storage.BuildShards(volume.t.Context(), volume.client, volume.newBuildRequest(targets, failedNodes...))
 }
 
 // commitLayout replaces the committed layout and deletes the shards that it no longer lists.

@@ -85,7 +85,7 @@ func (cache *inputCache) removeInputLocked(key string) shard.Buffer {
 // cacheInputs requires that all fetches have ended.
 func (current *attempt) cacheInputs() {
 	for _, input := range current.fetches {
-		if input.buffer != nil && current.client.local.inputs.addInput(input.terms, current.ranges, input.buffer) {
+		if input.buffer != nil && current.inputs.addInput(input.terms, current.ranges, input.buffer) {
 			current.detachBuffer(input.buffer)
 		}
 	}
@@ -95,9 +95,9 @@ func (current *attempt) cacheInputs() {
 func (service *Service) readUnlessCached(ctx context.Context, owner *arena, request readRequest) (shard.Buffer, shard.TagSum, error) {
 	if qos.GetClass(ctx) == qos.ClassConversion {
 		if buffer := service.inputs.takeInput(request.Terms, request.Ranges); buffer != nil {
-			owner.buffers = append(owner.buffers, buffer)
+			owner.adoptBuffer(buffer)
 			return buffer, shard.TagSum{}, nil
 		}
 	}
-	return service.readCombination(ctx, owner, request)
+	return service.ReadCombination(ctx, owner, request)
 }

@@ -42,7 +42,7 @@ func (client *Client) CanNodeReachPeer(ctx context.Context, node, peer topology.
 // checkIsolation calls only the first of peers if that answers.
 func (service *Service) checkIsolation(ctx context.Context, peers []topology.Peer) (bool, error) {
 	isUnreachable := func(peer topology.Peer) bool {
-		return service.client.rpc.Health.GetState(peer) > health.Slow || !service.client.rpc.CanExchangeLargePackets(ctx, peer)
+		return service.rpc.Health.GetState(peer) > health.Slow || !service.rpc.CanExchangeLargePackets(ctx, peer)
 	}
 	if len(peers) == 0 || !isUnreachable(peers[0]) {
 		return false, nil

@@ -85,13 +85,14 @@ func (service *Service) registerJobs(server *rpc.Server) {
 		service.jobs.RefuseEarlierTerms(request.Key, request.Term)
 		return service.jobs.ListJobs(request.Key), nil
 	})
-	deriveMethod.Handle(server, service.deriveBatch)
-	rebuildMethod.Handle(server, service.deriveBatch)
-	rewriteRowMethod.Handle(server, service.rewriteRow)
+	deriveMethod.Handle(server, service.builder.DeriveBatch)
+	rebuildMethod.Handle(server, service.builder.DeriveBatch)
+	rewriteRowMethod.Handle(server, service.builder.RewriteRow)
 }
 
-func (service *Service) deriveBatch(ctx context.Context, request batchRequest) (build.Report, error) {
-	batch, err := service.newExecutor(request.BuildLayout, request.Class)
+// DeriveBatch computes all rows of request on this node.
+func (builder *Builder) DeriveBatch(ctx context.Context, request batchRequest) (build.Report, error) {
+	batch, err := builder.newExecutor(request.BuildLayout, request.Class)
 	if err != nil {
 		return build.Report{}, err
 	}
@@ -117,12 +118,7 @@ func (service *Service) pollJob(ctx context.Context, request pollJobRequest) (bu
 		}
 		layout, class := *request.Layout, job.Class
 		err := service.jobs.SubmitJob(request.ID, *job, func(ctx context.Context, rows shard.RowSet, progress *build.Progress) build.Report {
-			batch, err := service.newExecutor(layout, class)
-			if err != nil {
-				return build.Report{Failure: errkind.EncodeError(err)}
-			}
-			batch.progress = progress
-			return batch.finishBatch(batch.buildBatch(rpc.WithTotalFrameCount(ctx, &progress.FrameCount), rows))
+			return service.builder.BuildBatch(ctx, batchRequest{layout, class, rows}, progress)
 		})
 		if err != nil {
 			return build.Status{}, err

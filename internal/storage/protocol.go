@@ -67,7 +67,7 @@ type sourceReport struct {
 	LacksAllBlocks bool      `cbor:",omitempty"`
 	// CorruptBlocks is corruptSourceError.corruptBlocks.
 	CorruptBlocks shard.Ranges `cbor:",omitempty"`
-	// HasSlowReads is Service.hasSlowReads.
+	// HasSlowReads is true if the node's latest disk read for a repair took at least slowReadDuration.
 	HasSlowReads bool `cbor:",omitempty"`
 	// UnreadTags is the sum of the terms of a read over the tags of readRequest.Unread.
 	UnreadTags shard.TagSum `cbor:",omitzero"`
@@ -90,7 +90,7 @@ type writeRequest struct {
 	Generation uint64
 }
 
-func (request writeRequest) getKind(class qos.Class) writeKind {
+func getWriteKind(request writeRequest, class qos.Class) writeKind {
 	switch {
 	case class == qos.ClassClient || class == qos.ClassPacking:
 		return newRowWrite

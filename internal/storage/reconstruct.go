@@ -36,8 +36,9 @@ type reconstruction struct {
 	builder *topology.Peer
 	// progress is that of the executor in a build, and otherwise nil.
 	progress *build.Progress
-	// waitsForSources is BuildLayout.WaitsForSources.
+	// waitsForSources is BuildLayout.WaitsForSources. It requires inputs.
 	waitsForSources bool
+	inputs          *inputCache
 	// hedgeDelay is how long an input may take before an alternative is fetched too. 0 turns hedging off.
 	hedgeDelay time.Duration
 	// earlyHedgeDelay is the same for an alternative that takes one call per late input.
@@ -176,13 +177,19 @@ func (job *reconstruction) findBrokenLink(excluded exclusions) error {
 
 // candidatePlan is a plan whose inputs are being fetched.
 type candidatePlan struct {
-	*erasure.Plan
-	// sources are those of the plan's request.
-	sources []Location
+	sourcePlan
 	fetches []*fetch
 }
 
-func (plan *candidatePlan) newShardTerms(terms []erasure.Term) []shardTerm {
+// sourcePlan is a plan with the locations of its sources.
+type sourcePlan struct {
+	*erasure.Plan
+	// sources are those of the plan's request.
+	sources []Location
+}
+
+// newShardTerms replaces the source indexes of terms by shard IDs.
+func (plan *sourcePlan) newShardTerms(terms []erasure.Term) []shardTerm {
 	converted := make([]shardTerm, len(terms))
 	for index, term := range terms {
 		converted[index] = shardTerm{Shard: plan.sources[term.Index].Shard, Coefficient: term.Coefficient}
@@ -190,9 +197,14 @@ func (plan *candidatePlan) newShardTerms(terms []erasure.Term) []shardTerm {
 	return converted
 }
 
-// newPlan plans with the sources for which isUsable holds.
 func newPlan(request erasure.Request, sources []Location, isUsable func(Location) bool) (*candidatePlan, error) {
-	plan := &candidatePlan{sources: slices.DeleteFunc(slices.Clone(sources), func(source Location) bool { return !isUsable(source) })}
+	plan, err := newSourcePlan(request, sources, isUsable)
+	return &candidatePlan{sourcePlan: plan}, err
+}
+
+// newSourcePlan plans with the sources for which isUsable holds.
+func newSourcePlan(request erasure.Request, sources []Location, isUsable func(Location) bool) (sourcePlan, error) {
+	plan := sourcePlan{sources: slices.DeleteFunc(slices.Clone(sources), func(source Location) bool { return !isUsable(source) })}
 	request.Sources = newPlanShards(plan.sources)
 	var err error
 	if request.ComputeNode == readerNode {

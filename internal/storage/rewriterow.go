@@ -33,12 +33,13 @@ func (client *Client) RewriteRow(ctx context.Context, builder topology.Peer, ext
 	})
 }
 
-func (service *Service) rewriteRow(ctx context.Context, request rewriteRowRequest) (isReadable bool, err error) {
+// RewriteRow does the work of Client.RewriteRow.
+func (builder *Builder) RewriteRow(ctx context.Context, request rewriteRowRequest) (isReadable bool, err error) {
 	if request.UsedSlots < 1 || request.UsedSlots > erasure.MaxDataSlots || request.Chunk.Count < 1 || request.Chunk.Count > maxReadBlocks {
 		return false, errkind.Invalid.Errorf("a row of %d chunks of %d blocks is invalid", request.UsedSlots, request.Chunk.Count)
 	}
 	ctx = qos.WithClass(ctx, qos.ClassRepair)
-	grant, err := service.buildMemory[qos.ClassRepair].AcquireBytes(ctx, int64(request.UsedSlots+len(request.Targets))*shard.GetBufferSize(request.Chunk.Count))
+	grant, err := builder.memory[qos.ClassRepair].AcquireBytes(ctx, int64(request.UsedSlots+len(request.Targets))*shard.GetBufferSize(request.Chunk.Count))
 	if err != nil {
 		return false, err
 	}
@@ -49,7 +50,7 @@ func (service *Service) rewriteRow(ctx context.Context, request rewriteRowReques
 	for slot := range request.UsedSlots {
 		read.Slots = append(read.Slots, slot)
 	}
-	chunks, err := service.client.ReadData(ctx, read)
+	chunks, err := builder.client.ReadData(ctx, read)
 	if errkind.GetKind(err) == errkind.Corrupt {
 		return false, nil
 	} else if err != nil {
@@ -63,14 +64,14 @@ func (service *Service) rewriteRow(ctx context.Context, request rewriteRowReques
 	var writes errgroup.Group
 	for _, target := range request.Targets {
 		if target.Shard.Role.IsStored(request.UsedSlots) {
-			writes.Go(func() error { return service.writeEncodedChunk(ctx, target, row, chunks) })
+			writes.Go(func() error { return builder.writeEncodedChunk(ctx, target, row, chunks) })
 		}
 	}
 	return true, writes.Wait()
 }
 
 // writeEncodedChunk writes in pieces, because the chunk of a moved row may exceed MaxPieceBlocks.
-func (service *Service) writeEncodedChunk(ctx context.Context, target Location, row shard.Ranges, dataChunks []shard.Buffer) error {
+func (builder *Builder) writeEncodedChunk(ctx context.Context, target Location, row shard.Ranges, dataChunks []shard.Buffer) error {
 	chunk := shard.AllocateBuffer(row.CountBlocks())
 	defer shard.ReleaseBuffers(chunk)
 	erasure.Encode([]erasure.Role{target.Shard.Role}, shard.GetByteSlices(dataChunks), [][]byte{chunk})
@@ -79,7 +80,7 @@ func (service *Service) writeEncodedChunk(ctx context.Context, target Location, 
 		for piecePosition, position := range iteratePositions(ranges, row) {
 			copyBlock(piece, piecePosition, chunk, position)
 		}
-		err := service.client.sendWrite(ctx, target.Peer, NodeWrite{[]shard.ID{target.Shard}, []shard.Buffer{piece}, target.Generation}, ranges)
+		err := builder.client.sendWrite(ctx, target.Peer, NodeWrite{[]shard.ID{target.Shard}, []shard.Buffer{piece}, target.Generation}, ranges)
 		if shard.ReleaseBuffers(piece); err != nil {
 			return err
 		}

@@ -18,12 +18,12 @@ type rowGroup shard.RowSet
 
 // groupRows joins the rows for which the target nodes store the same shards, because a write has one set of ranges.
 // Rows start another group if the plan of the group's widest rows would move more bytes than their own.
-func (layout BuildLayout) groupRows(rows shard.RowSet, builder topology.NodeID) (groups []rowGroup) {
+func groupRows(layout BuildLayout, rows shard.RowSet, builder topology.NodeID) (groups []rowGroup) {
 	locations := slices.DeleteFunc(slices.Concat(layout.Targets, layout.Sources), func(location Location) bool {
 		return !layout.hasTargetOn(location.Peer.ID)
 	})
 	var widestSlots int
-	var widestPlan *candidatePlan
+	var widestPlan *sourcePlan
 	for _, usedSlots := range slices.Backward(slices.Sorted(maps.Keys(rows))) {
 		plan, err := layout.planRows(usedSlots, builder)
 		if err != nil {
@@ -32,7 +32,7 @@ func (layout BuildLayout) groupRows(rows shard.RowSet, builder topology.NodeID) 
 		}
 		if len(groups) == 0 || slices.ContainsFunc(locations, func(location Location) bool {
 			return location.Shard.Role.IsStored(usedSlots) != location.Shard.Role.IsStored(widestSlots)
-		}) || plan != nil && widestPlan != nil && widestPlan.exceedsCost(plan.Cost, usedSlots, builder) {
+		}) || plan != nil && widestPlan != nil && exceedsCost(widestPlan, plan.Cost, usedSlots, builder) {
 			groups, widestSlots, widestPlan = append(groups, rowGroup{}), usedSlots, plan
 		}
 		groups[len(groups)-1][usedSlots] = rows[usedSlots]
@@ -42,7 +42,7 @@ func (layout BuildLayout) groupRows(rows shard.RowSet, builder topology.NodeID) 
 
 // exceedsCost reports whether plan reads or sends more chunks than maxCost for a narrower row with usedSlots, of which
 // readMixedRows fetches only the stored terms.
-func (plan *candidatePlan) exceedsCost(maxCost erasure.Cost, usedSlots int, builder topology.NodeID) bool {
+func exceedsCost(plan *sourcePlan, maxCost erasure.Cost, usedSlots int, builder topology.NodeID) bool {
 	cost := plan.Cost
 	for _, input := range plan.Inputs {
 		stored := slices.DeleteFunc(plan.newShardTerms(input.Terms), func(term shardTerm) bool { return !term.Shard.Role.IsStored(usedSlots) })
@@ -76,6 +76,7 @@ func iteratePositions(subset, whole shard.Ranges) iter.Seq2[int, int] {
 	}
 }
 
+// copyBlock copies one block and its tag.
 func copyBlock(destination shard.Buffer, destinationPosition int, source shard.Buffer, sourcePosition int) {
 	copy(destination.GetBlock(destinationPosition), source.GetBlock(sourcePosition))
 	copy(destination.GetTag(destinationPosition), source.GetTag(sourcePosition))

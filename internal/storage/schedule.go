@@ -50,7 +50,7 @@ func (service *Service) readSlices(
 
 // writeShard durably stores buffer at request.Ranges of a local shard, in the slices that the scheduler allows.
 func (service *Service) writeShard(ctx context.Context, id shard.ID, request writeRequest, buffer shard.Buffer) error {
-	kind, ranges := request.getKind(qos.GetClass(ctx)), request.Ranges
+	kind, ranges := getWriteKind(request, qos.GetClass(ctx)), request.Ranges
 	write := service.store.NewSlicedWrite(id, ranges, buffer)
 	return service.runTransfer(ctx, scheduler.Transfer{Shard: id, Ranges: ranges}, func(position, blockCount int64) error {
 		return service.fence.runWrite(id, kind, ranges, func() error {

@@ -22,11 +22,8 @@ import (
 )
 
 // Each class has budgets of its own, so throttled traffic never holds memory that a client waits for.
-// Builds wait for transfers and never the reverse, so the two budgets cannot deadlock.
 const (
 	transferMemoryBytes = 64 << 20
-	// buildMemoryBytes holds two of the largest batches of a 12+3 repair or of a split.
-	buildMemoryBytes = 114 << 20
 	// minTransferBytes is the least that a call takes from the transfer budget. That bounds the threads that
 	// a hung disk can block to 256 per class.
 	minTransferBytes = transferMemoryBytes / 256
@@ -36,27 +33,28 @@ const (
 type Service struct {
 	self           topology.NodeID
 	store          *shardstore.Store
-	client         *Client
+	rpc            *rpc.Client
+	builder        *Builder
 	fence          *fence
 	lineage        *LineageGuard
 	jobs           *build.Queue
 	inputs         inputCache
-	finishedWrites finishedWrites
 	disk           diskMonitor
 	buildRate      buildRateMeter
 	scheduler      *scheduler.Scheduler
 	transferMemory [qos.ClassCount]*budget.Pool
-	buildMemory    [qos.ClassCount]*budget.Pool
 	// hasSlowReads is true if the latest read of a repair took at least slowReadDuration.
 	hasSlowReads atomic.Bool
 }
 
 func newService(client *rpc.Client, self topology.NodeID, store *shardstore.Store, lineage *LineageGuard) *Service {
-	service := &Service{self: self, store: store, client: NewClient(client), fence: newFence(), scheduler: scheduler.New(), lineage: lineage}
-	service.client.local, service.disk.store = service, store
+	service := &Service{
+		self: self, store: store, rpc: client, fence: newFence(), scheduler: scheduler.New(), lineage: lineage,
+		disk: diskMonitor{store: store},
+	}
+	service.builder = NewBuilder(client, service, &service.inputs)
 	for class := range qos.ClassCount {
 		service.transferMemory[class] = budget.NewPool(transferMemoryBytes)
-		service.buildMemory[class] = budget.NewPool(buildMemoryBytes)
 	}
 	return service
 }
@@ -85,6 +83,17 @@ func RegisterService(server *rpc.Server, client *rpc.Client, self topology.NodeI
 
 func (service *Service) eraseJournal(context.Context, struct{}) (struct{}, error) {
 	return struct{}{}, service.store.EraseJournal()
+}
+
+// GetNodeID returns the ID of the node.
+func (service *Service) GetNodeID() topology.NodeID { return service.self }
+
+// HasSlowReads reports whether the latest disk read of a repair took at least slowReadDuration.
+func (service *Service) HasSlowReads() bool { return service.hasSlowReads.Load() }
+
+// RequireResponsiveDisk returns an errkind.Unavailable error while the disk hangs. It makes no system call.
+func (service *Service) RequireResponsiveDisk(ctx context.Context) error {
+	return service.disk.checkDisk(ctx)
 }
 
 // CheckDisk returns an error while the node's disk hangs or has failed.
@@ -212,7 +221,8 @@ func attributeCorruption(id shard.ID, err error) error {
 	return err
 }
 
-func (service *Service) readCombination(ctx context.Context, owner *arena, request readRequest) (shard.Buffer, shard.TagSum, error) {
+// ReadCombination returns the sum of request.Terms in a buffer of owner, and their sum over the tags of request.Unread.
+func (service *Service) ReadCombination(ctx context.Context, owner *arena, request readRequest) (shard.Buffer, shard.TagSum, error) {
 	sources, coefficients := make([]shard.Buffer, len(request.Terms)), make([]byte, len(request.Terms))
 	readSource := service.readSource
 	if request.IsPayloadOnly {
@@ -274,7 +284,7 @@ func (service *Service) handleWrite(ctx context.Context, request writeRequest, p
 				return errkind.Unavailable.Errorf("read the payload of a write: %w", err)
 			}
 		}
-		return service.writeOutputs(ctx, owner, request, values)
+		return service.WriteOutputs(ctx, owner, request, values)
 	})
 	if stale, isStale := errors.AsType[*staleWriteError](err); isStale {
 		return respond(sourceReport{RequiredGeneration: stale.requiredGeneration}, nil)
@@ -288,8 +298,8 @@ func (service *Service) handleWrite(ctx context.Context, request writeRequest, p
 	return respond(sourceReport{}, nil)
 }
 
-// writeOutputs reads each local source once, computes the outputs, and syncs them concurrently.
-func (service *Service) writeOutputs(ctx context.Context, owner *arena, request writeRequest, values []shard.Buffer) error {
+// WriteOutputs reads each local source once, computes the outputs, and syncs them concurrently.
+func (service *Service) WriteOutputs(ctx context.Context, owner *arena, request writeRequest, values []shard.Buffer) error {
 	inputs := slices.Clone(values)
 	columns := map[shard.ID]int{}
 	for _, output := range request.Outputs {

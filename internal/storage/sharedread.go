@@ -34,7 +34,7 @@ func (service *Service) handleSharedRead(ctx context.Context, request sharedRead
 	defer service.jobs.TrackTransfer(qos.GetClass(ctx))()
 	bufferCount := len(request.Terms) + len(request.Write.Outputs) + 1
 	return service.withArena(ctx, request.Write.Ranges, bufferCount, func(owner *arena) error {
-		sum, err := service.readAndDerive(ctx, owner, request)
+		sum, err := service.ReadAndDerive(ctx, owner, request)
 		if err != nil {
 			return err
 		}
@@ -44,8 +44,8 @@ func (service *Service) handleSharedRead(ctx context.Context, request sharedRead
 	})
 }
 
-// readAndDerive returns the sum of the terms once the outputs are durable.
-func (service *Service) readAndDerive(ctx context.Context, owner *arena, request sharedReadRequest) (shard.Buffer, error) {
+// ReadAndDerive returns the sum of the terms once the outputs are durable.
+func (service *Service) ReadAndDerive(ctx context.Context, owner *arena, request sharedReadRequest) (shard.Buffer, error) {
 	write := request.Write
 	sources, sumRow := make([]shard.Buffer, len(request.Terms)), make([]byte, len(request.Terms))
 	for index, term := range request.Terms {
@@ -67,7 +67,7 @@ func (service *Service) readAndDerive(ctx context.Context, owner *arena, request
 	if err := verifyProducts(matrix, sources, products, write.Ranges); err != nil {
 		return nil, err
 	}
-	return products[0], service.writeOutputs(shard.WithSpaceUse(ctx, write.SpaceUse), owner, write, products[1:])
+	return products[0], service.WriteOutputs(shard.WithSpaceUse(ctx, write.SpaceUse), owner, write, products[1:])
 }
 
 // readAndDerive returns a buffer that the caller owns.
@@ -75,7 +75,7 @@ func (client *Client) readAndDerive(ctx context.Context, peer topology.Peer, req
 	owner := &arena{blockCount: request.Write.Ranges.CountBlocks()}
 	defer owner.releaseBuffers()
 	if client.isLocal(peer) {
-		sum, err = client.local.readAndDerive(ctx, owner, request)
+		sum, err = client.local.ReadAndDerive(ctx, owner, request)
 	} else {
 		sum = owner.allocateBuffer()
 		_, err = sharedReadMethod.CallStream(ctx, client.rpc, peer, request, nil, func(_ struct{}, payload io.Reader) error {

@@ -13,12 +13,11 @@ import (
 	"restripe/internal/shard"
 )
 
-const (
-	// slowReadDuration applies to one call on the disk, so it excludes the waits for a cap or for other classes.
-	slowReadDuration = time.Second
-	// slowSourceExpiry is how long a builder avoids a slow source before it reads from it again.
-	slowSourceExpiry = time.Minute
-)
+// slowReadDuration applies to one call on the disk, so it excludes the waits for a cap or for other classes.
+const slowReadDuration = time.Second
+
+// slowSourceExpiry is how long a builder avoids a slow source before it reads from it again.
+const slowSourceExpiry = time.Minute
 
 // readTimedSlice reads from the store, and updates hasSlowReads in a repair.
 func (service *Service) readTimedSlice(ctx context.Context, id shard.ID, ranges shard.Ranges, buffer shard.Buffer) error {

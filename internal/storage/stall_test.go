@@ -98,7 +98,7 @@ func TestThrottledBuilderIsNotDisconnected(t *testing.T) {
 		request := volume.newBuildRequest([]shard.ID{target})
 		request.Sources = request.Sources[:1]
 		builds.Go(func() error {
-			_, err := volume.client.BuildShards(t.Context(), request)
+			_, err := storage.BuildShards(t.Context(), volume.client, request)
 			return err
 		})
 	}
@@ -113,7 +113,7 @@ func runHungBuild(t *testing.T, hungNode int) (*testVolume, []shard.ID, storage.
 	volume.hangNodes(hungNode)
 	ctx, cancel := context.WithTimeout(t.Context(), stallTestTimeout)
 	defer cancel()
-	report, err := volume.client.BuildShards(ctx, volume.newBuildRequest(pending))
+	report, err := storage.BuildShards(ctx, volume.client, volume.newBuildRequest(pending))
 	require.NoError(t, ctx.Err())
 	return volume, pending, report, err
 }

@@ -61,7 +61,7 @@ func TestFirstRepairDoesNotWaitForASlowSource(t *testing.T) {
 	})
 	request := volume.newBuildRequest([]shard.ID{volume.allocateShard(erasure.NewDataRole(0), slotCount)}, 0)
 	request.Class = qos.ClassRepair
-	_, err := volume.client.BuildShards(t.Context(), request)
+	_, err := storage.BuildShards(t.Context(), volume.client, request)
 	require.NoError(t, err)
 	require.NoError(t, readCtx.Err(), "the repair has waited for the slow read")
 }
@@ -82,7 +82,7 @@ func countSlowReadsOfLastRepair(t *testing.T, targetNodes ...int) int64 {
 		readCount.Store(0)
 		request := volume.newBuildRequest([]shard.ID{volume.allocateShard(erasure.NewDataRole(0), targetNode)}, 0)
 		request.Class = qos.ClassRepair
-		_, err := volume.client.BuildShards(t.Context(), request)
+		_, err := storage.BuildShards(t.Context(), volume.client, request)
 		require.NoError(t, err)
 	}
 	return readCount.Load()

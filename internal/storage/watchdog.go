@@ -11,8 +11,10 @@ import (
 	"restripe/internal/rpc/health"
 )
 
+// watchdogInterval is the time between the checks of a watchdog.
+const watchdogInterval = time.Second
+
 const (
-	checkInterval = time.Second
 	// stallTimeout is how long a caller's connection may move no byte while another request waits for its memory.
 	stallTimeout = 500 * time.Millisecond
 	// Most transfers of a builder wait for the throttle, and each poll wakes the process.
@@ -24,7 +26,7 @@ func runWithWatchdog(ctx context.Context, check, work func(context.Context) erro
 	workCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var checkErr error
-	stopChecks := clock.StartRepeating(ctx, checkInterval, func(ctx context.Context) bool {
+	stopChecks := clock.StartRepeating(ctx, watchdogInterval, func(ctx context.Context) bool {
 		if err := check(ctx); err != nil && ctx.Err() == nil {
 			checkErr = err
 			cancel()
@@ -41,7 +43,7 @@ func runWithWatchdog(ctx context.Context, check, work func(context.Context) erro
 // runWhileHealthy cancels a call without a timeout once its peer, or the relay to it, is unreachable or refusing.
 func (client *Client) runWhileHealthy(ctx context.Context, peer topology.Peer, call func(context.Context) error) error {
 	if client.isLocal(peer) {
-		return runWithWatchdog(ctx, client.local.disk.checkDisk, call)
+		return runWithWatchdog(ctx, client.local.RequireResponsiveDisk, call)
 	}
 	return client.rpc.Health.RunWhileReachable(ctx, client.rpc.GetNextHop(ctx, peer), call)
 }
@@ -54,8 +56,8 @@ func (service *Service) exchangeWithCaller(ctx context.Context, builder *topolog
 	if builder != nil {
 		interval = builderPollInterval
 		isStalled = func(ctx context.Context) bool {
-			service.client.rpc.Health.ReportLate(ctx, *builder, interval)
-			return service.client.rpc.Health.GetState(*builder) > health.Slow
+			service.rpc.Health.ReportLate(ctx, *builder, interval)
+			return service.rpc.Health.GetState(*builder) > health.Slow
 		}
 	}
 	defer clock.StartRepeating(ctx, interval, func(ctx context.Context) bool {

@@ -24,7 +24,7 @@ type builder struct {
 	memory *budget.Pool
 }
 
-// RegisterBuilder makes server answer BuildRow with client, which comes from storage.Service.NewBuilderClient.
+// RegisterBuilder makes server answer BuildRow with client, which comes from shardclient.NewThrottledClient.
 func RegisterBuilder(server *rpc.Server, client *storage.Client) {
 	buildMethod.Handle(server, (&builder{client: client, memory: budget.NewPool(rowMemoryBytes)}).buildRow)
 }

@@ -78,7 +78,7 @@ func startCluster(t *testing.T) *testCluster {
 		}
 		node.store = openStore(t, node.disk)
 		service := storage.RegisterService(node.Server, node.Client, node.Peer.ID, node.store, storage.NewLineageGuard(storage.Lineage{}, func(storage.Lineage) error { return nil }))
-		pack.RegisterBuilder(node.Server, service.NewBuilderClient(node.Peer))
+		pack.RegisterBuilder(node.Server, storage.NewThrottledClient(node.Client, service, node.Peer))
 		c.nodes = append(c.nodes, node)
 	}
 	return c
