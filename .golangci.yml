@@ -89,6 +89,22 @@ linters:
             - restripe/internal/shard
             - restripe/internal/rpc
             - restripe/internal/storage
+        storage-protocol:
+          list-mode: lax
+          files: ["**/internal/storage/*.go", "**/internal/storage/inputcache/**", "!$test"]
+          deny: [{pkg: restripe/internal/storage/, desc: "the protocol depends on neither side"}]
+          allow:
+            - restripe/internal/storage/build
+        storage-client:
+          list-mode: lax
+          files: ["**/internal/storage/{shardclient,pack}/**", "!$test"]
+          deny:
+            - {pkg: restripe/internal/storage/shardservice, desc: "a client reaches its own node through LocalNode"}
+            - {pkg: restripe/internal/storage/shardstore, desc: "only the service uses the disk"}
+        storage-service:
+          list-mode: lax
+          files: ["**/internal/{cluster,control,gateway,admin}/**", "!$test"]
+          deny: [{pkg: restripe/internal/storage/shardservice, desc: "only package server runs a storage node"}]
         metadata:
           list-mode: lax
           files: ["**/internal/metadata/**", "!$test"]

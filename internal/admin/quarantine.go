@@ -10,7 +10,7 @@ import (
 	"restripe/internal/cluster/redundancy"
 	"restripe/internal/control/controller"
 	"restripe/internal/control/coordinator"
-	"restripe/internal/storage"
+	"restripe/internal/storage/shardclient"
 	"restripe/internal/storage/shardstore"
 )
 
@@ -154,6 +154,6 @@ func (client *Client) mayHoldQuarantinedFiles(ctx context.Context, node cluster.
 	}
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	ids, err := storage.NewClient(client.cluster.RPC).ListShards(ctx, node.GetPeer(), shardstore.AllTablets)
+	ids, err := shardclient.New(client.cluster.RPC).ListShards(ctx, node.GetPeer(), shardstore.AllTablets)
 	return slices.ContainsFunc(ids, restore.IsQuarantined), err
 }

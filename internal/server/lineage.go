@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 
 	"restripe/internal/storage"
+	"restripe/internal/storage/shardservice"
 )
 
 const (
@@ -37,9 +38,9 @@ func (file lineageFile) computeChecksum() uint32 {
 	return crc32.ChecksumIEEE(encoded)
 }
 
-func (directory nodeDirectory) loadLineageGuard() (*storage.LineageGuard, error) {
+func (directory nodeDirectory) loadLineageGuard() (*shardservice.LineageGuard, error) {
 	head, err := directory.loadLineage()
-	return storage.NewLineageGuard(head, directory.saveLineage), err
+	return shardservice.NewLineageGuard(head, directory.saveLineage), err
 }
 
 // loadLineage returns the empty lineage if the directory has no lineage file.

@@ -26,7 +26,7 @@ import (
 	"restripe/internal/metadata"
 	"restripe/internal/rpc"
 	"restripe/internal/shard"
-	"restripe/internal/storage"
+	"restripe/internal/storage/shardclient"
 )
 
 const missingRoleMessage = "needs credentials with one of the roles"
@@ -116,7 +116,7 @@ func TestCertificateOfRemovedNodeReadsNoShard(t *testing.T) {
 
 	client, volume := c.openRPCClient(removed.settings.CredentialsFile), c.findFullWidthVolume()
 	location := c.syncMap().LocateShard(volume, volume.Shards[0])
-	_, err := storage.NewClient(client).ReadShard(qos.WithClass(c.ctx, qos.ClassClient), location, shard.NewRanges(0, 1))
+	_, err := shardclient.New(client).ReadShard(qos.WithClass(c.ctx, qos.ClassClient), location, shard.NewRanges(0, 1))
 	require.ErrorIs(t, err, rpc.ErrRevoked)
 
 	removed.startServer()

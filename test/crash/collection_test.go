@@ -23,6 +23,7 @@ import (
 	"restripe/internal/rpc"
 	"restripe/internal/shard"
 	"restripe/internal/storage"
+	"restripe/internal/storage/shardclient"
 	"restripe/internal/storage/shardstore/memfs"
 )
 
@@ -288,7 +289,7 @@ func (c *testCluster) prepareLateWrite(class qos.Class, volume *metadata.Volume,
 	return func() error {
 		client := rpc.NewClient(credentials, &rpc.Meter{})
 		defer client.Close()
-		return storage.NewClient(client).WriteClientShards(qos.WithClass(c.ctx, class), location.Peer, writes[location.Peer], ranges[0], testTimeout)
+		return shardclient.New(client).WriteClientShards(qos.WithClass(c.ctx, class), location.Peer, writes[location.Peer], ranges[0], testTimeout)
 	}
 }
 

@@ -24,6 +24,7 @@ import (
 	"restripe/internal/metadata"
 	"restripe/internal/rpc"
 	"restripe/internal/storage"
+	"restripe/internal/storage/shardclient"
 	"restripe/internal/storage/shardstore/memfs"
 	"restripe/internal/tablet/vfstest"
 )
@@ -185,7 +186,7 @@ func TestDestinationOfAMoveDefendsItsRowsAfterAPowerLoss(t *testing.T) {
 	}
 	for _, node := range clusterMap.ListNodes(cluster.Node.IsUpStorage) {
 		c.waitUntil("node "+node.Name+" serves its shards", func() string {
-			if _, err := storage.NewClient(c.client.RPC).ListShards(c.ctx, node.GetPeer(), 1); err != nil {
+			if _, err := shardclient.New(c.client.RPC).ListShards(c.ctx, node.GetPeer(), 1); err != nil {
 				return err.Error()
 			}
 			return ""
@@ -220,7 +221,7 @@ func (c *testCluster) deleteVolumeUnderRegressedRoot(packed *metadata.Volume, ol
 		if clusterMap.Restore.IsQuarantined(location.Shard) {
 			continue
 		}
-		if err := storage.NewClient(voterClient).DeleteShard(ctx, location); err != nil {
+		if err := shardclient.New(voterClient).DeleteShard(ctx, location); err != nil {
 			require.ErrorIs(t, err, storage.ErrObsoleteLeader)
 		}
 	}

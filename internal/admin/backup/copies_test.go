@@ -22,6 +22,8 @@ import (
 	"restripe/internal/rpc/rpctest"
 	"restripe/internal/shard"
 	"restripe/internal/storage"
+	"restripe/internal/storage/shardclient"
+	"restripe/internal/storage/shardservice"
 	"restripe/internal/storage/shardstore"
 	"restripe/internal/storage/shardstore/memfs"
 )
@@ -65,7 +67,7 @@ func newTestVolume(t *testing.T, basis erasure.Basis, profile erasure.Profile) *
 		store, err := shardstore.Open(shardstore.Options{Directory: shardDirectory, FileSystem: disk})
 		require.NoError(t, err)
 		t.Cleanup(func() { _ = store.Close() })
-		storage.RegisterService(endpoint.Server, endpoint.Client, endpoint.Peer.ID, store, storage.NewLineageGuard(storage.Lineage{}, nil))
+		shardservice.Register(endpoint.Server, endpoint.Client, endpoint.Peer.ID, store, shardservice.NewLineageGuard(storage.Lineage{}, nil))
 		info := cluster.NodeInfo{ID: endpoint.Peer.ID, Address: endpoint.Peer.Address, Roles: []config.Role{config.RoleStorage}}
 		volume.nodes[info.ID], volume.disks, volume.stores = coordinator.RestoreState{Info: info}, append(volume.disks, disk), append(volume.stores, store)
 	}
@@ -118,7 +120,7 @@ func (volume *testVolume) appendBytes(index shard.RowIndex, data []byte) []shard
 	}
 	writes, _ := storage.EncodeRow(volume.shards, ranges, chunks)
 	for peer, write := range writes {
-		require.NoError(volume.t, storage.NewClient(volume.client).WriteShards(volume.ctx, peer, write.Shards, ranges, write.Buffers))
+		require.NoError(volume.t, shardclient.New(volume.client).WriteShards(volume.ctx, peer, write.Shards, ranges, write.Buffers))
 	}
 	volume.nextBlock += index.Shape.ChunkBlocks
 	return index.GetExtents(packedVolume, ranges[0].Start, shard.ComputeRowDigest(chunks))

@@ -10,8 +10,8 @@ import (
 
 	"restripe/internal/erasure"
 	"restripe/internal/shard"
-	"restripe/internal/storage"
 	"restripe/internal/storage/pack"
+	"restripe/internal/storage/shardclient"
 )
 
 // forgeBlocks returns the contents of data slots 0 to 5 at block. Their XOR, tags included, is a valid block of slot 0 that
@@ -58,7 +58,7 @@ func (volume *testVolume) appendForgery(members []testMember, edit func(index []
 	volume.punchBlock(block, punchedSlots...)
 
 	row := pack.StoredRow{Sources: volume.shards, Block: block, Shape: shard.RowShape{ChunkBlocks: 1, UsedSlots: 1}}
-	decoded, _, err := row.ReadPrefix(volume.ctx, storage.NewClient(volume.client), shard.BlockSize)
+	decoded, _, err := row.ReadPrefix(volume.ctx, shardclient.New(volume.client), shard.BlockSize)
 	require.NoError(volume.t, err)
 	require.Equal(volume.t, forged, decoded[:len(forged)])
 }

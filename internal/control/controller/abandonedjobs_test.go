@@ -16,6 +16,7 @@ import (
 	"restripe/internal/shard"
 	"restripe/internal/storage"
 	"restripe/internal/storage/build"
+	"restripe/internal/storage/shardservice"
 	"restripe/internal/storage/shardstore"
 	"restripe/internal/storage/shardstore/memfs"
 	"restripe/internal/tablet"
@@ -30,8 +31,8 @@ func TestAbortCancelsTheJobsOfAnEarlierLeader(t *testing.T) {
 	store, err := shardstore.Open(shardstore.Options{Directory: "shards", FileSystem: memfs.New()})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, store.Close()) })
-	service := storage.RegisterService(endpoint.Server, endpoint.Client, endpoint.Peer.ID, store,
-		storage.NewLineageGuard(storage.Lineage{}, func(storage.Lineage) error { return nil }))
+	service := shardservice.Register(endpoint.Server, endpoint.Client, endpoint.Peer.ID, store,
+		shardservice.NewLineageGuard(storage.Lineage{}, func(storage.Lineage) error { return nil }))
 	// The job starts no batch, so only a cancellation finishes it while it is polled.
 	service.SetConversionPaused(func(string) bool { return true })
 	root.delta.Store(&cluster.Delta{Version: 1, Config: &cluster.Config{FormatVersion: cluster.FormatVersion}, Nodes: []cluster.Node{{

@@ -16,6 +16,7 @@ import (
 	"restripe/internal/metadata"
 	"restripe/internal/shard"
 	"restripe/internal/storage"
+	"restripe/internal/storage/shardclient"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/routing"
 )
@@ -319,7 +320,7 @@ func (service *Service) probeExtent(
 	ctx context.Context, clusterMap *cluster.Map, volume *metadata.Volume, extent metadata.Extent,
 ) redundancy.Health {
 	isSkipped := func(source storage.Location) bool { return !clusterMap.Nodes[source.Peer.ID].MayAnswerReads() }
-	data, err := service.storage.ReadExtent(qos.WithClass(ctx, qos.ClassClient), storage.ExtentRequest{
+	data, err := service.storage.ReadExtent(qos.WithClass(ctx, qos.ClassClient), shardclient.ExtentRequest{
 		Extent: extent, End: extent.Length, DataSlots: volume.Code.DataSlots, ReportCorrupt: func(shard.ID) {},
 		Sources: slices.DeleteFunc(clusterMap.LocateSources(volume), isSkipped),
 	})

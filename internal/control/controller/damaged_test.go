@@ -11,7 +11,7 @@ import (
 	"restripe/internal/metadata"
 	"restripe/internal/rpc/rpctest"
 	"restripe/internal/shard"
-	"restripe/internal/storage"
+	"restripe/internal/storage/shardclient"
 )
 
 func TestExtentOnNodesThatOnlyTheLeaderCannotReachIsUnverified(t *testing.T) {
@@ -20,7 +20,7 @@ func TestExtentOnNodesThatOnlyTheLeaderCannotReachIsUnverified(t *testing.T) {
 	credentials := rpctest.NewCredentials(t)
 	leader, closed := rpctest.StartEndpoint(t, credentials, topology.Peer{}), rpctest.StartEndpoint(t, credentials, topology.Peer{})
 	closed.Server.Close()
-	c := &controller{Service: &Service{storage: storage.NewClient(leader.Client)}}
+	c := &controller{Service: &Service{storage: shardclient.New(leader.Client)}}
 	extent := metadata.Extent{Volume: state.ID, Length: shard.BlockSize}
 	for _, testCase := range []struct {
 		state    cluster.NodeState

@@ -13,7 +13,7 @@ import (
 	"restripe/internal/rpc"
 	"restripe/internal/rpc/rpctest"
 	"restripe/internal/shard"
-	"restripe/internal/storage"
+	"restripe/internal/storage/shardclient"
 )
 
 func TestFailingRepairSkipsRowsOnlyIfNoBuilderReachesTheExcludedNode(t *testing.T) {
@@ -42,7 +42,7 @@ func TestFailingRepairSkipsRowsOnlyIfNoBuilderReachesTheExcludedNode(t *testing.
 	state.Volume = *step.Next
 
 	leader, failure, blocks := rpctest.StartEndpoint(t, credentials, topology.Peer{}), &stepFailure{}, shard.NewRanges(0, 1)
-	c := &controller{Service: &Service{storage: storage.NewClient(leader.Client)}, backoffs: map[shard.VolumeID]backoff{state.ID: {failure: failure}}}
+	c := &controller{Service: &Service{storage: shardclient.New(leader.Client)}, backoffs: map[shard.VolumeID]backoff{state.ID: {failure: failure}}}
 	current := &volumeBuild{stepRunner: &stepRunner{controller: c, state: state, environment: environment}, rows: shard.RowSet{state.Code.DataSlots: blocks}}
 	require.Empty(t, current.selectSkippedRows(t.Context()), "the failure is not persistent")
 	failure.isPersistent = true

@@ -16,6 +16,7 @@ import (
 	"restripe/internal/rpc"
 	"restripe/internal/rpc/rpctest"
 	"restripe/internal/storage"
+	"restripe/internal/storage/shardclient"
 )
 
 func TestRepairReportsATargetThatCannotReachItsSources(t *testing.T) {
@@ -29,7 +30,7 @@ func TestRepairReportsATargetThatCannotReachItsSources(t *testing.T) {
 		layout.Targets = append(layout.Targets, storage.Location{Peer: target.Peer})
 	}
 	leader := rpctest.StartEndpoint(t, credentials, topology.Peer{ID: 3})
-	current := &volumeBuild{stepRunner: &stepRunner{controller: &controller{Service: &Service{storage: storage.NewClient(leader.Client)}}}}
+	current := &volumeBuild{stepRunner: &stepRunner{controller: &controller{Service: &Service{storage: shardclient.New(leader.Client)}}}}
 	current.state.Operation = &metadata.Operation{Class: qos.ClassRepair}
 	current.layout.Store(layout)
 
@@ -70,7 +71,7 @@ func TestRepairReportsASlowTargetRepeatedly(t *testing.T) {
 	credentials := rpctest.NewCredentials(t)
 	target, leader := rpctest.StartEndpoint(t, credentials, topology.Peer{ID: 1}), rpctest.StartEndpoint(t, credentials, topology.Peer{ID: 2})
 	target.Server.SetDiskStatusSource(func() rpc.DiskStatus { return rpc.DiskStatus{Delay: diskSampleInterval} })
-	service := &Service{storage: storage.NewClient(leader.Client), cluster: &mapclient.Client{RPC: leader.Client}}
+	service := &Service{storage: shardclient.New(leader.Client), cluster: &mapclient.Client{RPC: leader.Client}}
 	current := &volumeBuild{stepRunner: &stepRunner{controller: &controller{Service: service}, followsBegin: true}}
 	current.state.Operation = &metadata.Operation{Class: qos.ClassRepair}
 	current.layout.Store(&storage.BuildLayout{Targets: []storage.Location{{Peer: target.Peer}}})

@@ -18,6 +18,7 @@ import (
 	"restripe/internal/rpc/rpctest"
 	"restripe/internal/shard"
 	"restripe/internal/storage"
+	"restripe/internal/storage/shardservice"
 	"restripe/internal/storage/shardstore"
 	"restripe/internal/storage/shardstore/memfs"
 	"restripe/internal/tablet"
@@ -90,8 +91,8 @@ func TestUnconfirmedLeaderDestroysNothing(t *testing.T) {
 	store, err := shardstore.Open(shardstore.Options{Directory: "shards", FileSystem: memfs.New()})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, store.Close()) })
-	storage.RegisterService(endpoint.Server, endpoint.Client, endpoint.Peer.ID, store,
-		storage.NewLineageGuard(storage.Lineage{}, func(storage.Lineage) error { return nil }))
+	shardservice.Register(endpoint.Server, endpoint.Client, endpoint.Peer.ID, store,
+		shardservice.NewLineageGuard(storage.Lineage{}, func(storage.Lineage) error { return nil }))
 
 	role := erasure.Code{DataSlots: 12, ParitySlots: 3, Basis: erasure.Nested}.ListRoles(erasure.Profile{DataCount: 12, ParityCount: 3})[0]
 	volume := metadata.Volume{Shards: []metadata.Shard{{Role: role, Node: endpoint.Peer.ID}}, ShardCount: 1}

@@ -14,6 +14,7 @@ import (
 	"restripe/internal/metadata"
 	"restripe/internal/shard"
 	"restripe/internal/storage"
+	"restripe/internal/storage/shardservice"
 	"restripe/internal/storage/shardstore"
 	"restripe/internal/storage/shardstore/memfs"
 	"restripe/internal/tablet"
@@ -35,8 +36,8 @@ func newQuarantineFixture(t *testing.T) *quarantineFixture {
 	store, err := shardstore.Open(shardstore.Options{Directory: "shards", FileSystem: memfs.New()})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, store.Close()) })
-	storage.RegisterService(endpoint.Server, endpoint.Client, endpoint.Peer.ID, store,
-		storage.NewLineageGuard(storage.Lineage{}, func(storage.Lineage) error { return nil }))
+	shardservice.Register(endpoint.Server, endpoint.Client, endpoint.Peer.ID, store,
+		shardservice.NewLineageGuard(storage.Lineage{}, func(storage.Lineage) error { return nil }))
 	fixture := &quarantineFixture{controller: c, root: root, store: store, node: cluster.Node{
 		NodeInfo: cluster.NodeInfo{ID: endpoint.Peer.ID, Address: endpoint.Peer.Address, Roles: []config.Role{config.RoleStorage}}, State: cluster.NodeUp,
 	}}

@@ -16,6 +16,7 @@ import (
 	"restripe/internal/metadata"
 	"restripe/internal/shard"
 	"restripe/internal/storage"
+	"restripe/internal/storage/shardclient"
 	"restripe/internal/tablet"
 )
 
@@ -33,7 +34,7 @@ type strayCopy struct {
 }
 
 // trimCopies goes on after a file that cannot be trimmed, and returns the first error.
-func trimCopies(ctx context.Context, client *storage.Client, peer topology.Peer, copies []strayCopy) (err error) {
+func trimCopies(ctx context.Context, client *shardclient.Client, peer topology.Peer, copies []strayCopy) (err error) {
 	for _, kept := range copies {
 		id := kept.File.Shard
 		if kept.IsSealed {

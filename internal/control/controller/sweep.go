@@ -19,6 +19,7 @@ import (
 	"restripe/internal/metadata"
 	"restripe/internal/shard"
 	"restripe/internal/storage"
+	"restripe/internal/storage/shardclient"
 	"restripe/internal/storage/shardstore"
 	"restripe/internal/tablet"
 )
@@ -92,7 +93,7 @@ func SweepNodes(ctx context.Context, client *mapclient.Client, request SweepRequ
 		return nil, err
 	}
 	ctx = storage.WithRootLineage(ctx, request.RootLineage)
-	storageClient, results := storage.NewClient(client.RPC), SweepResults{}
+	storageClient, results := shardclient.New(client.RPC), SweepResults{}
 	listings := map[topology.NodeID][]shard.ID{}
 	var mutex sync.Mutex
 	runOnNodes(ctx, client, request.Nodes, func(ctx context.Context, peer topology.Peer) {
@@ -221,7 +222,7 @@ func (search *orphanSearch) queryTablet(ctx context.Context, tabletID tablet.ID,
 }
 
 // deleteOrphans goes on after a file that cannot be deleted, and returns the first error.
-func deleteOrphans(ctx context.Context, client *storage.Client, peer topology.Peer, orphans []shard.ID) (deleted []shard.ID, err error) {
+func deleteOrphans(ctx context.Context, client *shardclient.Client, peer topology.Peer, orphans []shard.ID) (deleted []shard.ID, err error) {
 	for _, orphan := range orphans {
 		if deleteErr := client.DeleteShard(ctx, storage.Location{Shard: orphan, Peer: peer}); deleteErr != nil {
 			err = cmp.Or(err, deleteErr)

@@ -5,13 +5,13 @@ import (
 	"context"
 	"io"
 
-	pool "github.com/libp2p/go-buffer-pool"
+	"github.com/libp2p/go-buffer-pool"
 	"golang.org/x/sync/errgroup"
 
 	"restripe/internal/base/datakey"
 	"restripe/internal/base/errkind"
 	"restripe/internal/metadata"
-	"restripe/internal/storage"
+	"restripe/internal/storage/shardclient"
 )
 
 const (
@@ -86,7 +86,7 @@ func (request GetRequest) openDataKey(version metadata.Object) (*datakey.Key, er
 // readPlaintext fetches the selected bytes of a piece, and decrypts them if the content is encrypted.
 func (stream *reader) readPlaintext(
 	ctx context.Context, read *pieceRead, volume *metadata.VersionedVolume,
-) (storage.ExtentData, error) {
+) (shardclient.ExtentData, error) {
 	if stream.dataKey == nil {
 		return stream.readExtent(ctx, read, volume)
 	}
@@ -96,7 +96,7 @@ func (stream *reader) readPlaintext(
 	}
 	stored, err := stream.readExtent(ctx, storedRead, volume)
 	if err != nil {
-		return storage.ExtentData{}, err
+		return shardclient.ExtentData{}, err
 	}
 	data := stored.CopyIfShared()
 	cipher := stream.dataKey.NewBodyCipher(stream.address.Content, read.Position.Body)
@@ -119,7 +119,7 @@ func (stream *reader) readPlaintext(
 	}
 	if err := cmp.Or(decryptions.Wait(), err); err != nil {
 		data.ReleaseBuffers()
-		return storage.ExtentData{}, errkind.Corrupt.Errorf("decrypt key %q: %w", stream.address.Key, err)
+		return shardclient.ExtentData{}, errkind.Corrupt.Errorf("decrypt key %q: %w", stream.address.Key, err)
 	}
 	return data, nil
 }

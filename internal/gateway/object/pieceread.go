@@ -8,14 +8,14 @@ import (
 	"restripe/internal/base/qos"
 	"restripe/internal/metadata"
 	"restripe/internal/shard"
-	"restripe/internal/storage"
+	"restripe/internal/storage/shardclient"
 )
 
 // pieceRead is the bytes [start, end) of a piece.
 type pieceRead struct {
 	metadata.Piece
 	start, end int64
-	data       storage.ExtentData
+	data       shardclient.ExtentData
 }
 
 func (stream *reader) readConcurrently(reads []*pieceRead) error {
@@ -60,9 +60,9 @@ func (stream *reader) readPiece(ctx context.Context, read *pieceRead) error {
 	}
 }
 
-func (stream *reader) readExtent(ctx context.Context, read *pieceRead, volume *metadata.VersionedVolume) (storage.ExtentData, error) {
+func (stream *reader) readExtent(ctx context.Context, read *pieceRead, volume *metadata.VersionedVolume) (shardclient.ExtentData, error) {
 	extent := read.Extent
-	return stream.storage.ReadExtent(qos.WithClass(ctx, qos.ClassClient), storage.ExtentRequest{
+	return stream.storage.ReadExtent(qos.WithClass(ctx, qos.ClassClient), shardclient.ExtentRequest{
 		Extent: extent, Start: read.start, End: read.end, DataSlots: volume.Code.DataSlots, Sources: stream.cluster.GetMap().LocateSources(&volume.Volume),
 		ReportCorrupt: func(corrupt shard.ID) { stream.reportDamage(ctx, stream.tabletID, extent, corrupt) },
 	})

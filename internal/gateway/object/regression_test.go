@@ -17,7 +17,7 @@ import (
 	"restripe/internal/gateway/object"
 	"restripe/internal/metadata"
 	"restripe/internal/shard"
-	"restripe/internal/storage"
+	"restripe/internal/storage/shardclient"
 	"restripe/internal/storage/shardstore"
 )
 
@@ -167,7 +167,7 @@ func (c *testCluster) replaceRow(g *gateway, key string, isSelected func(erasure
 		require.NoError(g.t, file.Close())
 		chunk := make(shard.Buffer, shard.GetBufferSize(shape.ChunkBlocks))
 		erasure.Encode([]erasure.Role{id.Role}, chunks, [][]byte{chunk})
-		client := storage.NewClient(g.cluster.RPC)
+		client := shardclient.New(g.cluster.RPC)
 		require.NoError(g.t, client.WriteShards(qos.WithClass(g.ctx, qos.ClassRepair), location.Peer, []shard.ID{id}, ranges, []shard.Buffer{chunk}))
 	}
 }

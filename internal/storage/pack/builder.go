@@ -13,6 +13,7 @@ import (
 	"restripe/internal/rpc"
 	"restripe/internal/shard"
 	"restripe/internal/storage"
+	"restripe/internal/storage/shardclient"
 )
 
 // rowMemoryBytes holds two full rows of the default chunk size, with their inputs. A larger row takes all of it.
@@ -20,12 +21,12 @@ const rowMemoryBytes = 96 << 20
 
 // builder serves the rows that one node builds.
 type builder struct {
-	client *storage.Client
+	client *shardclient.Client
 	memory *budget.Pool
 }
 
 // RegisterBuilder makes server answer BuildRow with client, which comes from shardclient.NewThrottledClient.
-func RegisterBuilder(server *rpc.Server, client *storage.Client) {
+func RegisterBuilder(server *rpc.Server, client *shardclient.Client) {
 	buildMethod.Handle(server, (&builder{client: client, memory: budget.NewPool(rowMemoryBytes)}).buildRow)
 }
 

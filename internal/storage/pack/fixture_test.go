@@ -19,6 +19,8 @@ import (
 	"restripe/internal/shard"
 	"restripe/internal/storage"
 	"restripe/internal/storage/pack"
+	"restripe/internal/storage/shardclient"
+	"restripe/internal/storage/shardservice"
 	"restripe/internal/storage/shardstore"
 	"restripe/internal/storage/shardstore/memfs"
 )
@@ -50,7 +52,7 @@ type testCluster struct {
 	ctx    context.Context
 	nodes  []*testNode
 	caller *rpctest.Endpoint
-	client *storage.Client
+	client *shardclient.Client
 	random *rand.ChaCha8
 	// contents has the bytes of each member by its key.
 	contents    map[string][]byte
@@ -67,7 +69,7 @@ func startCluster(t *testing.T) *testCluster {
 		t: t, ctx: qos.WithClass(t.Context(), qos.ClassClient), caller: rpctest.StartEndpoint(t, credentials, topology.Peer{ID: 1000}),
 		random: rand.NewChaCha8([32]byte{}), contents: map[string][]byte{}, volumeCount: 1,
 	}
-	c.client = storage.NewClient(c.caller.Client)
+	c.client = shardclient.New(c.caller.Client)
 	for index := range slotCount + 1 {
 		node := &testNode{Endpoint: rpctest.StartEndpoint(t, credentials, topology.Peer{ID: topology.NodeID(index + 1)}), disk: memfs.New()}
 		node.Server.Authorize = func(ctx context.Context, method string) error {
@@ -77,8 +79,8 @@ func startCluster(t *testing.T) *testCluster {
 			return nil
 		}
 		node.store = openStore(t, node.disk)
-		service := storage.RegisterService(node.Server, node.Client, node.Peer.ID, node.store, storage.NewLineageGuard(storage.Lineage{}, func(storage.Lineage) error { return nil }))
-		pack.RegisterBuilder(node.Server, storage.NewThrottledClient(node.Client, service, node.Peer))
+		service := shardservice.Register(node.Server, node.Client, node.Peer.ID, node.store, shardservice.NewLineageGuard(storage.Lineage{}, func(storage.Lineage) error { return nil }))
+		pack.RegisterBuilder(node.Server, shardclient.NewThrottled(node.Client, service, node.Peer))
 		c.nodes = append(c.nodes, node)
 	}
 	return c
@@ -175,7 +177,7 @@ func (c *testCluster) verifyCopies(request pack.Request, result pack.Result) (mo
 		key := request.Members[index].Key
 		moved, extents = append(moved, pack.Member{Key: key, Extent: *member.Extent}), append(extents, *member.Extent)
 		for _, sources := range [][]storage.Location{request.Targets, request.Targets[3:]} {
-			data, err := c.client.ReadExtent(c.ctx, storage.ExtentRequest{
+			data, err := c.client.ReadExtent(c.ctx, shardclient.ExtentRequest{
 				Extent: *member.Extent, End: member.Extent.Length, DataSlots: dataSlots, Sources: sources,
 				ReportCorrupt: func(id shard.ID) { c.t.Errorf("shard %s is corrupt", id) },
 			})

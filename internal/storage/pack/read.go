@@ -14,6 +14,7 @@ import (
 	"restripe/internal/erasure"
 	"restripe/internal/shard"
 	"restripe/internal/storage"
+	"restripe/internal/storage/shardclient"
 )
 
 // readConcurrency lets the chunks of a row arrive together.
@@ -37,7 +38,7 @@ type memberRead struct {
 	// segments cover a packed member, or else the whole row, which is what a digest verifies. They are in slot order.
 	segments []segment
 	// decoded replaces the segments if they have failed.
-	decoded storage.ExtentData
+	decoded shardclient.ExtentData
 	// The other fields are set once readMembers has returned. parts holds the verified bytes, unless err is set.
 	parts          [][]byte
 	err            error
@@ -100,7 +101,7 @@ func (read *memberRead) isVerified() bool {
 
 // readMembers first reads each shard's segments together. Only a member that this leaves unverified is read by itself, and decoded.
 // The parts of reads are valid until release is called.
-func readMembers(ctx context.Context, client *storage.Client, dataSlots int, reads []*memberRead) (release func()) {
+func readMembers(ctx context.Context, client *shardclient.Client, dataSlots int, reads []*memberRead) (release func()) {
 	batches := planBatches(reads)
 	runConcurrently(batches, func(planned *batch) { planned.readSegments(ctx, client) })
 	runConcurrently(reads, func(read *memberRead) {
@@ -132,10 +133,10 @@ func runConcurrently[Item any](items []Item, task func(Item)) {
 	_ = tasks.Wait() // No task fails.
 }
 
-func (read *memberRead) decodeExtent(ctx context.Context, client *storage.Client, dataSlots int) {
+func (read *memberRead) decodeExtent(ctx context.Context, client *shardclient.Client, dataSlots int) {
 	read.verifySuspectCopies(ctx, client)
 	var mutex sync.Mutex
-	read.decoded, read.err = client.ReadExtent(ctx, storage.ExtentRequest{
+	read.decoded, read.err = client.ReadExtent(ctx, shardclient.ExtentRequest{
 		Extent: read.extent, End: read.extent.Length, DataSlots: dataSlots, Sources: read.sources,
 		ReportCorrupt: func(id shard.ID) {
 			mutex.Lock()
@@ -149,7 +150,7 @@ func (read *memberRead) decodeExtent(ctx context.Context, client *storage.Client
 }
 
 // verifySuspectCopies attributes the failure of a batch to the member, because a decode reads no parity if the data shard is intact.
-func (read *memberRead) verifySuspectCopies(ctx context.Context, client *storage.Client) {
+func (read *memberRead) verifySuspectCopies(ctx context.Context, client *shardclient.Client) {
 	for _, part := range read.segments {
 		if part.suspectCopy == nil {
 			continue
@@ -163,7 +164,7 @@ func (read *memberRead) verifySuspectCopies(ctx context.Context, client *storage
 }
 
 // readCopy reads the blocks of the data shard role from source. The caller releases the buffer, also after an error.
-func readCopy(ctx context.Context, client *storage.Client, source storage.Location, role erasure.Role, ranges shard.Ranges) (shard.Buffer, error) {
+func readCopy(ctx context.Context, client *shardclient.Client, source storage.Location, role erasure.Role, ranges shard.Ranges) (shard.Buffer, error) {
 	buffer, err := client.ReadShard(ctx, source, ranges)
 	if err == nil {
 		err = buffer.VerifyDataTags(source.Shard.Volume, role, ranges)
@@ -234,7 +235,7 @@ func (planned *batch) listCopies() []storage.Location {
 }
 
 // readSegments leaves the payloads nil after any failure, which decodeExtent then meets again and attributes to a member.
-func (planned *batch) readSegments(ctx context.Context, client *storage.Client) {
+func (planned *batch) readSegments(ctx context.Context, client *shardclient.Client) {
 	copies := planned.listCopies()
 	if len(copies) == 0 {
 		return

@@ -6,6 +6,7 @@ import (
 	"restripe/internal/base/errkind"
 	"restripe/internal/shard"
 	"restripe/internal/storage"
+	"restripe/internal/storage/shardclient"
 )
 
 // StoredRow is a moved row that no metadata describes.
@@ -18,11 +19,11 @@ type StoredRow struct {
 
 // ReadPrefix returns at least the first byteCount bytes of the row, verified by their tags, and decoded where necessary.
 // The digest is that of the row if byteCount is its capacity.
-func (row StoredRow) ReadPrefix(ctx context.Context, client *storage.Client, byteCount int64) (data []byte, digest shard.RowDigest, err error) {
+func (row StoredRow) ReadPrefix(ctx context.Context, client *shardclient.Client, byteCount int64) (data []byte, digest shard.RowDigest, err error) {
 	if row.Shape.ChunkBlocks > maxChunkBlocks {
 		return nil, nil, errkind.Corrupt.Errorf("the row at block %d has chunks of %d blocks, and the maximum is %d", row.Block, row.Shape.ChunkBlocks, maxChunkBlocks)
 	}
-	request := storage.DataRequest{
+	request := shardclient.DataRequest{
 		Sources: row.Sources, UsedSlots: row.Shape.UsedSlots, ReportCorrupt: func(shard.ID) {},
 		Blocks: shard.Range{Start: row.Block, Count: min(row.Shape.ChunkBlocks, shard.CountCoveringBlocks(byteCount))},
 	}
