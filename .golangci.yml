@@ -168,6 +168,57 @@ linters:
             - restripe/internal/cluster
             - restripe/internal/control/controller
             - restripe/internal/gateway
+        s3-transport:
+          list-mode: lax
+          files: ["**/internal/gateway/s3/httpconn/**", "**/internal/gateway/s3/xmldoc/**", "!$test"]
+          deny: *module
+          allow:
+            - restripe/internal/base
+            - restripe/internal/gateway/s3/apierror
+        s3-auth:
+          list-mode: lax
+          files: ["**/internal/gateway/s3/auth/**", "!$test"]
+          deny: *module
+          allow:
+            - restripe/internal/base
+            - restripe/internal/cluster/access
+            - restripe/internal/gateway/s3/apierror
+            - restripe/internal/gateway/s3/postform
+            - restripe/internal/gateway/s3/sigv4
+        s3-exchange:
+          list-mode: lax
+          files: ["**/internal/gateway/s3/exchange/**", "!$test"]
+          deny: *module
+          allow:
+            - restripe/internal/base
+            - restripe/internal/metadata
+            - restripe/internal/cluster
+            - restripe/internal/gateway/object
+            - restripe/internal/gateway/s3/apierror
+            - restripe/internal/gateway/s3/auth
+            - restripe/internal/gateway/s3/httpconn
+            - restripe/internal/gateway/s3/payload
+            - restripe/internal/gateway/s3/sigv4
+            - restripe/internal/gateway/s3/sse
+            - restripe/internal/gateway/s3/xmldoc
+        s3-handlers:
+          list-mode: lax
+          files: ["**/internal/gateway/s3/*api/**", "!$test"]
+          deny: *module
+          allow:
+            - restripe/internal/base
+            - restripe/internal/metadata
+            - restripe/internal/cluster/access
+            - restripe/internal/gateway/object
+            - restripe/internal/gateway/s3/apierror
+            - restripe/internal/gateway/s3/auth
+            - restripe/internal/gateway/s3/exchange
+            - restripe/internal/gateway/s3/payload
+            - restripe/internal/gateway/s3/postform
+            - restripe/internal/gateway/s3/sigv4
+            - restripe/internal/gateway/s3/sse
+            - restripe/internal/gateway/s3/timestamp
+            - restripe/internal/gateway/s3/xmldoc
         admin:
           list-mode: lax
           files: ["**/internal/admin/**", "!$test"]

@@ -14,7 +14,7 @@ import (
 	"restripe/internal/cli/display"
 	"restripe/internal/cluster/access"
 	"restripe/internal/config"
-	"restripe/internal/gateway/s3"
+	"restripe/internal/gateway/s3/exchange"
 )
 
 func newKeyCommand() *cobra.Command {
@@ -34,7 +34,7 @@ func addGrantFlags(command *cobra.Command, grant *access.Grant) {
 		if grant.Bucket == access.AllBuckets || grant.Bucket == "" && !command.Flags().Changed("bucket") {
 			return nil
 		}
-		return s3.ValidateBucketName(grant.Bucket)
+		return exchange.ValidateBucketName(grant.Bucket)
 	}
 }
 

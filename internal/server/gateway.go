@@ -17,6 +17,7 @@ import (
 	"restripe/internal/gateway/accesslog"
 	"restripe/internal/gateway/object"
 	"restripe/internal/gateway/s3"
+	"restripe/internal/gateway/s3/httpconn"
 )
 
 // saturatedCallCount is the number of running calls to storage nodes from which the gateway's link, or those nodes,
@@ -107,7 +108,7 @@ func (node *process) listenForS3(ctx context.Context) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	listener = s3.NewListener(listener)
+	listener = httpconn.NewListener(listener)
 	if tlsConfig == nil {
 		return listener, nil
 	}

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"restripe/internal/gateway/s3"
+	"restripe/internal/gateway/s3/exchange"
 	"restripe/internal/metadata"
 )
 
@@ -71,7 +71,7 @@ func (b *bucket) fetchAttributes(
 		return fetched, err
 	}
 	for name, values := range received {
-		isKeptClass := name == storageClassHeader && s3.IsLabelledStorageClass(values[0])
+		isKeptClass := name == storageClassHeader && exchange.IsLabelledStorageClass(values[0])
 		if isKeptClass || strings.HasPrefix(name, "X-Amz-Meta-") || slices.Contains(standardHeaders, name) {
 			fetched.header[name] = values
 		}
@@ -127,7 +127,7 @@ func (source attributes) findDifference(copied attributes) string {
 		for name := range names {
 			expected := strings.Join(source.header[name], ",")
 			if name == "Content-Type" {
-				expected = cmp.Or(expected, s3.DefaultContentType)
+				expected = cmp.Or(expected, exchange.DefaultContentType)
 			}
 			if expected != strings.Join(copied.header[name], ",") {
 				return name

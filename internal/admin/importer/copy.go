@@ -17,10 +17,10 @@ import (
 	"strings"
 	"time"
 
+	"restripe/internal/gateway/s3/exchange"
+
 	"github.com/minio/minio-go/v7"
 	"golang.org/x/sync/errgroup"
-
-	"restripe/internal/gateway/s3"
 )
 
 const (
@@ -33,14 +33,14 @@ const (
 
 func newOriginHeader(next version, target history) http.Header {
 	header := http.Header{}
-	header.Set(s3.OriginVersionHeader, string(next.id))
-	header.Set(s3.OriginTimeHeader, time.Unix(next.unixSeconds, 0).UTC().Format(time.RFC3339))
+	header.Set(exchange.OriginVersionHeader, string(next.id))
+	header.Set(exchange.OriginTimeHeader, time.Unix(next.unixSeconds, 0).UTC().Format(time.RFC3339))
 	if !next.isDeleteMarker {
-		header.Set(s3.OriginETagHeader, next.etag)
+		header.Set(exchange.OriginETagHeader, next.etag)
 	}
 	if len(target) > 0 {
 		latest := target[len(target)-1]
-		header.Set(s3.OriginPreviousHeader, fmt.Sprintf("%s@%d", latest.id, latest.unixSeconds))
+		header.Set(exchange.OriginPreviousHeader, fmt.Sprintf("%s@%d", latest.id, latest.unixSeconds))
 	}
 	return header
 }

@@ -15,6 +15,7 @@ import (
 	"restripe/internal/cluster/access"
 	"restripe/internal/gateway/object"
 	"restripe/internal/gateway/s3"
+	"restripe/internal/gateway/s3/httpconn"
 	"restripe/internal/metadata"
 )
 
@@ -71,7 +72,7 @@ func (c *testCluster) createS3Bucket(t *testing.T) *s3Gateway {
 
 func (g *gateway) startS3Server(backend s3.Backend) *httptest.Server {
 	server := httptest.NewUnstartedServer(nil)
-	server.Listener = s3.NewListener(server.Listener)
+	server.Listener = httpconn.NewListener(server.Listener)
 	server.Config = s3.NewServer(backend, s3.Options{Keys: unrestrictedKeyStore{}, GetTime: g.cluster.SyncTime})
 	server.Start()
 	g.t.Cleanup(server.Close)

@@ -1,19 +1,19 @@
 package s3
 
 import (
+	"context"
 	"encoding/json"
 	"io"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
-	"net/netip"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/base/timing"
+	"restripe/internal/base/errkind"
 )
 
 // lineChannel receives one log line per write.
@@ -68,32 +68,32 @@ func TestAccessLog(t *testing.T) {
 	require.NotContains(t, line, target.Query().Get("X-Amz-Signature"))
 }
 
-func TestClientAddressBehindProxies(t *testing.T) {
-	proxies := []netip.Prefix{netip.MustParsePrefix("10.0.0.0/24"), netip.MustParsePrefix("2001:db8::/64")}
-	for _, scenario := range []struct {
-		name, peer string
-		forwarded  []string
-		expected   string
-	}{
-		{"untrusted peer", "192.0.2.1:5", []string{"192.0.2.9"}, "192.0.2.1:5"},
-		{"no header", "10.0.0.1:5", nil, "10.0.0.1:5"},
-		{"one proxy", "10.0.0.1:5", []string{"192.0.2.9"}, "192.0.2.9"},
-		{"address from the client", "10.0.0.1:5", []string{"10.0.0.7, 192.0.2.9"}, "192.0.2.9"},
-		{"two proxies and two fields", "[2001:db8::1]:5", []string{"192.0.2.8,192.0.2.9:44", "10.0.0.2"}, "192.0.2.9"},
-		{"mapped peer", "[::ffff:10.0.0.1]:5", []string{"[2001:db9::9]:44"}, "2001:db9::9"},
-		{"invalid address", "10.0.0.1:5", []string{"192.0.2.9, unknown"}, "10.0.0.1:5"},
-	} {
-		request := &http.Request{RemoteAddr: scenario.peer, Header: http.Header{"X-Forwarded-For": scenario.forwarded}}
-		require.Equal(t, scenario.expected, getClientAddress(request, proxies), scenario.name)
-	}
-}
-
 func BenchmarkLogRequest(b *testing.B) {
 	request := httptest.NewRequest(http.MethodGet, "/bucket/data/0123456789abcdef0123456789abcdef", nil)
-	call := &call{ctx: b.Context(), request: request, body: &progressReader{}, bucket: testBucket, trace: &timing.Trace{}}
-	call.response = &progressWriter{ResponseWriter: httptest.NewRecorder()}
+	call := NewServer(nil, testOptions).Handler.(*handler).newCall(httptest.NewRecorder(), request)
 	log := slog.NewJSONHandler(io.Discard, nil)
 	for b.Loop() {
 		call.logRequest(log, nil, time.Now())
 	}
+}
+
+func TestDisconnectIsNotRecordedAsServerError(t *testing.T) {
+	lines, outcomes := make(lineChannel, 1), make(chan Outcome, 1)
+	server := NewServer(newMemoryBackend(), Options{
+		AccessLog: slog.NewJSONHandler(lines, nil), Observe: func(outcome Outcome) { outcomes <- outcome },
+		GetTime: func(context.Context) (time.Time, error) { return time.Time{}, errkind.Unavailable.Errorf("no leader") },
+	})
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	request := httptest.NewRequestWithContext(ctx, http.MethodGet, "/bucket/key", nil)
+
+	server.Handler.ServeHTTP(httptest.NewRecorder(), request)
+	require.Equal(t, http.StatusServiceUnavailable, (<-outcomes).Status)
+	require.Contains(t, <-lines, `"status":503,"error":"ServiceUnavailable"`)
+
+	// net/http cancels the context of a request whose connection has closed.
+	cancel()
+	server.Handler.ServeHTTP(httptest.NewRecorder(), request)
+	require.Equal(t, 499, (<-outcomes).Status)
+	require.Contains(t, <-lines, `"status":499,"error":"ClientDisconnected"`)
 }

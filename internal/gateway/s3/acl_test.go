@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/gateway/s3/apierror"
+	"restripe/internal/gateway/s3/exchange"
 	"restripe/internal/metadata"
 )
 
@@ -19,11 +20,11 @@ func TestOnlyTheOwnerACLIsAccepted(t *testing.T) {
 		document := fixture.getDocument(target)
 		require.Contains(t, document, `xsi:type="CanonicalUser"><ID>`+testCustomer+"</ID>")
 		fixture.requireStatus(http.StatusOK, rawRequest{method: http.MethodPut, target: target, body: document})
-		fixture.requireStatus(http.StatusOK, rawRequest{method: http.MethodPut, target: target, headers: headers{aclHeader: "private"}})
+		fixture.requireStatus(http.StatusOK, rawRequest{method: http.MethodPut, target: target, headers: headers{exchange.ACLHeader: "private"}})
 		for _, request := range []rawRequest{
-			{headers: headers{aclHeader: "public-read"}},
+			{headers: headers{exchange.ACLHeader: "public-read"}},
 			{headers: headers{"x-amz-grant-read": "id=other"}},
-			{body: strings.Replace(document, fullControl, "READ", 1)},
+			{body: strings.Replace(document, "FULL_CONTROL", "READ", 1)},
 			{body: strings.Replace(document, `"><ID>`+testCustomer, `"><ID>other`, 1)},
 			{body: strings.Replace(document, "<Owner><ID>"+testCustomer, "<Owner><ID>other", 1)},
 			{body: strings.Replace(document, "</Grant>", "</Grant><Grant><Permission>READ</Permission></Grant>", 1)},
@@ -34,12 +35,17 @@ func TestOnlyTheOwnerACLIsAccepted(t *testing.T) {
 		fixture.requireError(apierror.MalformedXML, rawRequest{method: http.MethodPut, target: target})
 	}
 	fixture.requireError(apierror.NoSuchKey, rawRequest{method: http.MethodGet, target: "/bucket/missing?acl"})
-	fixture.requireError(apierror.NoSuchBucket, rawRequest{method: http.MethodPut, target: "/missing?acl", headers: headers{aclHeader: "private"}})
+	fixture.requireError(apierror.NoSuchBucket, rawRequest{method: http.MethodPut, target: "/missing?acl", headers: headers{exchange.ACLHeader: "private"}})
 }
 
 func TestUnimplementedConfigurationsAreAbsent(t *testing.T) {
 	fixture := newFixture(t)
-	for subresource, codeName := range absentConfigurations {
+	for subresource, codeName := range map[string]string{
+		"cors":        "NoSuchCORSConfiguration",
+		"policy":      "NoSuchBucketPolicy",
+		"replication": "ReplicationConfigurationNotFoundError",
+		"website":     "NoSuchWebsiteConfiguration",
+	} {
 		target := "/bucket?" + subresource
 		fixture.requireError(apierror.NotImplemented, rawRequest{method: http.MethodPut, target: target})
 		fixture.requireStatus(http.StatusNoContent, rawRequest{method: http.MethodDelete, target: target})

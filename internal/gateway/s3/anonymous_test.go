@@ -3,6 +3,7 @@ package s3
 import (
 	"bufio"
 	"context"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -15,9 +16,12 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"restripe/internal/base/budget"
 	"restripe/internal/gateway/s3/apierror"
+	"restripe/internal/gateway/s3/exchange"
+	"restripe/internal/gateway/s3/httpconn"
 	"restripe/internal/metadata"
 )
 
@@ -28,15 +32,15 @@ type budgetedServer struct {
 	*http.Server
 	t        *testing.T
 	listener pipeListener
-	budgeted *budgetListener
 }
 
 func startBudgetedServer(t *testing.T, options Options) *budgetedServer {
 	backend := newMemoryBackend()
 	require.NoError(t, backend.CreateBucket(t.Context(), testBucket, metadata.Configuration{}))
 	listener := make(pipeListener)
-	server := &budgetedServer{NewServer(backend, options), t, listener, NewListener(listener).(*budgetListener)}
-	go func() { _ = server.Serve(server.budgeted) }()
+	server := &budgetedServer{NewServer(backend, options), t, listener}
+	budgeted := httpconn.NewListener(listener)
+	go func() { _ = server.Serve(budgeted) }()
 	t.Cleanup(func() { require.NoError(t, server.Shutdown(context.Background())) })
 	return server
 }
@@ -106,7 +110,7 @@ func TestAnonymousHeadersStayWithinTheirBudget(t *testing.T) {
 			for range 400 {
 				server.openConnection(text)
 			}
-			require.Less(t, measureHeapBytes()-initialBytes, int64(anonymousMemoryBytes), "ending %q", ending)
+			require.Less(t, measureHeapBytes()-initialBytes, int64(expectedAnonymousMemoryBytes), "ending %q", ending)
 
 			require.Zero(t, server.measureSignedPut())
 			writeText(t, uploading, body)
@@ -120,8 +124,8 @@ func TestAnonymousHeadersStayWithinTheirBudget(t *testing.T) {
 func TestHeaderFieldLimitAdmitsAllUserMetadata(t *testing.T) {
 	fixture := newFixture(t)
 	request := rawRequest{method: http.MethodPut, target: "/bucket/key", headers: headers{}}
-	for index := range maxStoredHeaderSize / (len(userMetadataPrefix) + 2) {
-		request.headers[userMetadataPrefix+strconv.FormatInt(int64(index), 36)] = ""
+	for index := range exchange.MaxStoredHeaderSize / (len(exchange.UserMetadataPrefix) + 2) {
+		request.headers[exchange.UserMetadataPrefix+strconv.FormatInt(int64(index), 36)] = ""
 	}
 	fixture.requireStatus(http.StatusOK, request)
 	response := fixture.sendBytes(http.MethodGet, "GET / HTTP/1.1\r\nHost: h\r\n"+formatEmptyHeaders(2000)+"\r\n")
@@ -161,7 +165,7 @@ func TestQueuedRequestGetsAnAnswerWithinTheTimeLimit(t *testing.T) {
 		runtime.GOMAXPROCS(coreCount)
 		for range budget.MaxWaitingRequests / 8 {
 			go func() {
-				_, _ = server.Handler.(handler).writeQueue.AdmitRequest(budget.WithTenant(t.Context(), testCustomer))
+				_, _ = server.Handler.(*handler).writeQueue.AdmitRequest(budget.WithTenant(t.Context(), testCustomer))
 			}()
 		}
 		synctest.Wait()
@@ -185,7 +189,7 @@ func TestIdleAnonymousConnectionsCloseNoConnectionOfValidClient(t *testing.T) {
 		head, body := newPutRequest(hashedMode).encodeRequest()
 		unused, idle := server.openConnection(""), server.openConnection(head+body)
 		require.Equal(t, http.StatusOK, readResponse(idle, http.MethodPut).status)
-		anonymousRequest := "GET / HTTP/1.1\r\nHost: h\r\nPadding: " + strings.Repeat("x", maxReadAheadBytes) + "\r\n\r\n"
+		anonymousRequest := "GET / HTTP/1.1\r\nHost: h\r\nPadding: " + strings.Repeat("x", expectedReadAheadBytes) + "\r\n\r\n"
 		for range 1000 {
 			require.Equal(t, http.StatusForbidden, readResponse(server.openConnection(anonymousRequest), http.MethodGet).status)
 		}
@@ -199,7 +203,11 @@ func TestIdleAnonymousConnectionsCloseNoConnectionOfValidClient(t *testing.T) {
 func TestConnectionBeyondPersistenceLimitEndsWithItsResponse(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		server := startBudgetedServer(t, testOptions)
-		server.budgeted.persistentCount = getDescriptorLimit()/persistentDescriptorFraction - 1
+		// A quarter of this limit is one connection. The pipes of this test need no descriptors.
+		var limit unix.Rlimit
+		require.NoError(t, unix.Getrlimit(unix.RLIMIT_NOFILE, &limit))
+		require.NoError(t, unix.Setrlimit(unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: 4, Max: limit.Max}))
+		defer func() { require.NoError(t, unix.Setrlimit(unix.RLIMIT_NOFILE, &limit)) }()
 		head, body := newPutRequest(hashedMode).encodeRequest()
 		requirePut := func(connection net.Conn, expectsClose bool) {
 			writeText(t, connection, head+body)
@@ -216,4 +224,52 @@ func TestConnectionBeyondPersistenceLimitEndsWithItsResponse(t *testing.T) {
 		require.NoError(t, last.Close())
 		requirePut(server.openConnection(""), false)
 	})
+}
+
+// formatUnsignedPut returns a request that lacks the last byte of its body.
+func formatUnsignedPut(bodySize int) string {
+	return fmt.Sprintf("PUT /bucket/key HTTP/1.1\r\nHost: h\r\nContent-Length: %d\r\n\r\n", bodySize) + strings.Repeat("x", bodySize-1)
+}
+
+func TestDiscardedBodiesCloseNoConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := startBudgetedServer(t, testOptions)
+		signed := server.openConnection("")
+		var rejected []net.Conn
+		for range 100 {
+			connection := server.openConnection(formatUnsignedPut(250 << 10))
+			require.Equal(t, http.StatusForbidden, readResponse(connection, http.MethodPut).status)
+			rejected = append(rejected, connection)
+		}
+		synctest.Wait()
+		head, body := newPutRequest(hashedMode).encodeRequest()
+		writeText(t, signed, head+body)
+		require.Equal(t, http.StatusOK, readResponse(signed, http.MethodPut).status)
+		for _, connection := range rejected {
+			writeText(t, connection, "x")
+		}
+	})
+}
+
+func TestLargeChargesCloseNoConnectionWithSmallCharge(t *testing.T) {
+	for _, text := range []string{formatUnsignedPut(32 << 10), anonymousFormHead + "Name: " + strings.Repeat("x", 32<<10)} {
+		synctest.Test(t, func(t *testing.T) {
+			server := startBudgetedServer(t, testOptions)
+			head, body := newPutRequest(hashedMode).encodeRequest()
+			openLargeConnection := func() net.Conn {
+				connection := server.openConnection(text)
+				go func() { _, _ = io.Copy(io.Discard, connection) }()
+				synctest.Wait()
+				return connection
+			}
+			signed, oldestLarge := server.openConnection(head[:20]), openLargeConnection()
+			for range 800 {
+				openLargeConnection()
+			}
+			writeText(t, signed, head[20:]+body)
+			require.Equal(t, http.StatusOK, readResponse(signed, http.MethodPut).status)
+			_, err := oldestLarge.Write([]byte("x"))
+			require.Error(t, err, "the large charges must have exceeded the budget")
+		})
+	}
 }

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"bufio"
 	"context"
 	"net/http"
 	"net/http/httptest"
@@ -15,6 +16,8 @@ import (
 	"restripe/internal/base/errkind"
 	"restripe/internal/cluster/access"
 	"restripe/internal/gateway/s3/apierror"
+	"restripe/internal/gateway/s3/auth"
+	"restripe/internal/gateway/s3/exchange"
 )
 
 const testCustomer = "restripe"
@@ -42,14 +45,14 @@ func (store singleKeyStore) FetchKey(_ context.Context, accessKey string) (acces
 	return store.key, nil
 }
 
-type startingKeyStore struct{ KeyStore }
+type startingKeyStore struct{ auth.KeyStore }
 
 func (startingKeyStore) GetKey(context.Context, string) (access.Key, error) {
 	return access.Key{}, errkind.Unavailable.Errorf("the gateway is starting")
 }
 
 // newKeyFixture is newFixture with other keys.
-func newKeyFixture(t *testing.T, keys KeyStore) *fixture {
+func newKeyFixture(t *testing.T, keys auth.KeyStore) *fixture {
 	return newOptionsFixture(t, Options{Keys: keys, GetTime: testOptions.GetTime})
 }
 
@@ -62,25 +65,41 @@ func newOptionsFixture(t *testing.T, options Options) *fixture {
 	return fixture
 }
 
+// authenticateHead returns the caller that has signed the head of a request, at cluster time now.
+func authenticateHead(t testing.TB, keys auth.KeyStore, head string, now time.Time) (*auth.Caller, *http.Request) {
+	request, err := http.ReadRequest(bufio.NewReader(strings.NewReader(head)))
+	require.NoError(t, err)
+	source := &auth.Authority{Keys: keys, GetTime: func(context.Context) (time.Time, error) { return now, nil }}
+	caller := source.NewCaller()
+	require.NoError(t, caller.UpdateTime(context.Background()))
+	require.NoError(t, caller.VerifyRequest(context.Background(), request, nil, ""))
+	return caller, request
+}
+
+// newAuthenticatedRequest returns a request for testBucket from the key testAccessKey.
+func newAuthenticatedRequest(t *testing.T, keys auth.KeyStore) *exchange.Request {
+	head, _ := rawRequest{method: http.MethodGet, target: "/"}.encodeRequest()
+	caller, _ := authenticateHead(t, keys, head, time.Now())
+	return &exchange.Request{Context: t.Context(), Caller: caller, Bucket: testBucket}
+}
+
 func TestEveryRouteDeclaresRights(t *testing.T) {
-	for _, route := range routes {
+	for _, route := range newRoutes(nil, nil) {
 		require.NotZero(t, route.rights, "%s on %s, subresource %q", route.method, route.scope, route.subresource)
 		if isRead := route.method == http.MethodGet || route.method == http.MethodHead; !isRead {
 			require.Zero(t, route.rights&(access.Read|access.BypassGovernance), "%s on %s, subresource %q", route.method, route.scope, route.subresource)
 		}
 	}
-	caller, err := testOptions.Keys.GetKey(t.Context(), testAccessKey)
-	require.NoError(t, err)
-	for _, scope := range []scope{serviceScope, bucketScope, objectScope} {
-		call := &call{keys: testOptions.Keys, ctx: t.Context(), caller: caller, bucket: testBucket}
-		require.ErrorContains(t, call.authorizeRoute(&route{scope: scope}), "no right allows")
+	for _, scope := range []exchange.Scope{exchange.ServiceScope, exchange.BucketScope, exchange.ObjectScope} {
+		request := newAuthenticatedRequest(t, testOptions.Keys)
+		require.ErrorContains(t, (&route{scope: scope}).authorizeRequest(request), "no right allows")
 	}
 }
 
 func TestOperationsNeedTheirRights(t *testing.T) {
 	bypassHeaders, etagHeaders := headers{"x-amz-bypass-governance-retention": "true"}, headers{"if-match": "etag"}
-	lockHeaders := headers{lockModeHeader: "COMPLIANCE", retainUntilHeader: time.Now().UTC().AddDate(100, 0, 0).Format(time.RFC3339)}
-	originHeaders := headers{OriginVersionHeader: "null", OriginTimeHeader: "2020-01-01T00:00:00Z", OriginETagHeader: "etag"}
+	lockHeaders := headers{exchange.LockModeHeader: "COMPLIANCE", exchange.RetainUntilHeader: time.Now().UTC().AddDate(100, 0, 0).Format(time.RFC3339)}
+	originHeaders := headers{exchange.OriginVersionHeader: "null", exchange.OriginTimeHeader: "2020-01-01T00:00:00Z", exchange.OriginETagHeader: "etag"}
 	const defaultRetention = "<ObjectLockConfiguration><ObjectLockEnabled>Enabled</ObjectLockEnabled><Rule><DefaultRetention>" +
 		"<Mode>COMPLIANCE</Mode><Years>100</Years></DefaultRetention></Rule></ObjectLockConfiguration>"
 	for _, test := range []struct {
@@ -101,8 +120,8 @@ func TestOperationsNeedTheirRights(t *testing.T) {
 		{rawRequest{method: http.MethodPost, target: "/bucket/key?uploadId=" + strings.Repeat("0", 32), headers: etagHeaders}, access.Write | access.Read},
 		{rawRequest{method: http.MethodDelete, target: "/bucket/key", headers: headers{"if-match": "*"}}, access.Delete},
 		{rawRequest{method: http.MethodDelete, target: "/bucket/key", headers: etagHeaders}, access.Delete | access.Read},
-		{rawRequest{method: http.MethodDelete, target: "/bucket/key", headers: headers{matchSizeHeader: "7"}}, access.Delete | access.Read},
-		{rawRequest{method: http.MethodDelete, target: "/bucket/key", headers: headers{matchModifiedHeader: "2026-01-01T00:00:00Z"}}, access.Delete | access.Read},
+		{rawRequest{method: http.MethodDelete, target: "/bucket/key", headers: headers{exchange.MatchSizeHeader: "7"}}, access.Delete | access.Read},
+		{rawRequest{method: http.MethodDelete, target: "/bucket/key", headers: headers{exchange.MatchModifiedHeader: "2026-01-01T00:00:00Z"}}, access.Delete | access.Read},
 		{
 			rawRequest{method: http.MethodPost, target: "/bucket?delete", body: "<Delete><Object><Key>key</Key></Object><Object><Key>other</Key><ETag>etag</ETag></Object></Delete>"},
 			access.Delete | access.Read,
@@ -110,7 +129,7 @@ func TestOperationsNeedTheirRights(t *testing.T) {
 		{rawRequest{method: http.MethodDelete, target: "/bucket/key?versionId=null"}, access.Delete | access.DeleteVersion},
 		{rawRequest{method: http.MethodPut, target: "/bucket/key", headers: lockHeaders}, access.Write | access.SetRetention},
 		{rawRequest{method: http.MethodPost, target: "/bucket/key?uploads", headers: lockHeaders}, access.Write | access.SetRetention},
-		{rawRequest{method: http.MethodPut, target: "/bucket/key", headers: headers{legalHoldHeader: "ON"}}, access.Write | access.SetRetention},
+		{rawRequest{method: http.MethodPut, target: "/bucket/key", headers: headers{exchange.LegalHoldHeader: "ON"}}, access.Write | access.SetRetention},
 		{rawRequest{method: http.MethodPut, target: "/bucket/key?retention"}, access.Write | access.SetRetention},
 		{
 			rawRequest{method: http.MethodPut, target: "/bucket/key?legal-hold", body: "<LegalHold><Status>ON</Status></LegalHold>"},
@@ -152,19 +171,20 @@ func TestGrantCoversOnlyItsBucket(t *testing.T) {
 
 func TestEveryRouteStaysInsideThePrefix(t *testing.T) {
 	keys := newSingleKeyStore(access.Grant{Bucket: access.AllBuckets, Prefix: "in/", Rights: access.AllRights})
-	for _, route := range append([]route{formRoute}, routes...) {
+	for _, route := range append([]route{formRoute}, newRoutes(nil, nil)...) {
 		for path, isInside := range map[string]bool{"in/": true, "in/key": true, "in": false, "out/in/": false} {
-			call := &call{keys: keys, ctx: t.Context(), caller: keys.key, bucket: testBucket, query: url.Values{"prefix": {path}}}
+			request := newAuthenticatedRequest(t, keys)
+			request.Query = url.Values{"prefix": {path}}
 			isAllowed := isInside
 			switch {
-			case route.scope == objectScope || route.method == "":
-				call.key, call.query = path, url.Values{"prefix": {"in/"}}
+			case route.scope == exchange.ObjectScope || route.method == "":
+				request.Key, request.Query = path, url.Values{"prefix": {"in/"}}
 			case route.method == http.MethodPut || route.method == http.MethodDelete:
 				isAllowed = false
 			case !slices.Contains(route.parameters, "delimiter"):
 				isAllowed = true
 			}
-			err := call.authorizeRoute(&route)
+			err := route.authorizeRequest(request)
 			require.Equal(t, isAllowed, err == nil, "%s on %s %q, %q: %v", route.method, route.scope, path, route.subresource, err)
 		}
 	}
@@ -179,7 +199,7 @@ func TestPrefixCoversCopySourcesAndEachDeletion(t *testing.T) {
 	}
 	for _, target := range []string{"/bucket/in/copy", fixture.createUpload("in/upload") + "&partNumber=1"} {
 		for source, expected := range map[string]int{"in/key": 200, "out": 403, "in/hidden/key": 403, "in/../out": 404} {
-			request := rawRequest{method: http.MethodPut, target: target, headers: headers{copySourceHeader: "bucket/" + source}}
+			request := rawRequest{method: http.MethodPut, target: target, headers: headers{exchange.CopySourceHeader: "bucket/" + source}}
 			fixture.requireStatus(expected, request)
 		}
 	}
@@ -202,4 +222,12 @@ func TestExpiredKeyIsRefused(t *testing.T) {
 	for _, target := range []string{"/", "/bucket", "/bucket/key"} {
 		newKeyFixture(t, keys).requireError(apierror.InvalidAccessKeyID, rawRequest{method: http.MethodGet, target: target})
 	}
+}
+
+func TestRightToWriteDoesNotAllowRetention(t *testing.T) {
+	fixture := newKeyFixture(t, newSingleKeyStore(access.Grant{Bucket: access.AllBuckets, Rights: access.Write}))
+	request := rawRequest{method: http.MethodPut, target: "/bucket/key"}
+	fixture.requireStatus(http.StatusOK, request)
+	request.headers = headers{exchange.LockModeHeader: "COMPLIANCE", exchange.RetainUntilHeader: time.Now().UTC().AddDate(100, 0, 0).Format(time.RFC3339)}
+	fixture.requireStatus(http.StatusForbidden, request)
 }

@@ -1,7 +1,6 @@
 package s3
 
 import (
-	"bufio"
 	"crypto/md5"
 	"encoding/base64"
 	"io"
@@ -18,7 +17,6 @@ import (
 
 	"restripe/internal/gateway/s3/apierror"
 	"restripe/internal/gateway/s3/payload"
-	"restripe/internal/gateway/s3/sigv4"
 )
 
 const (
@@ -227,12 +225,10 @@ func TestInvalidPayloadHeadersCommitNothing(t *testing.T) {
 
 // openPayload authenticates the head of a request, and decodes body in place of the request's own.
 func openPayload(t testing.TB, head string, signedAt time.Time, body string) *payload.Reader {
-	request, err := http.ReadRequest(bufio.NewReader(strings.NewReader(head)))
-	require.NoError(t, err)
-	signature, err := sigv4.VerifyRequest(request, nil, &call{keys: testOptions.Keys}, signedAt)
-	require.NoError(t, err)
+	caller, request := authenticateHead(t, testOptions.Keys, head, signedAt)
 	reader, err := payload.NewReader(payload.Source{
-		Body: strings.NewReader(body), ContentLength: request.ContentLength, Header: request.Header, Signature: signature,
+		Body: strings.NewReader(body), ContentLength: request.ContentLength, Header: request.Header,
+		Signature: caller.GetSignature(),
 	})
 	require.NoError(t, err)
 	return reader

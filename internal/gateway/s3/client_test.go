@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"restripe/internal/gateway/s3/exchange"
+
 	"github.com/minio/minio-go/v7"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -20,7 +22,7 @@ import (
 
 var unusualKeys = []string{
 	"a//b", "a/b", "a/../b", "../c", "./d", "/leading", "trailing/", "plus+sign", "plus sign", "percent%2Fsign", "100%", " padded ",
-	"日本語/é/😀", "<tag>&amp;\"'", "query?a=b;c#d", "line\r\nbreak\t", "back\\slash", "~!*()$,:@", strings.Repeat("k", maxKeySize),
+	"日本語/é/😀", "<tag>&amp;\"'", "query?a=b;c#d", "line\r\nbreak\t", "back\\slash", "~!*()$,:@", strings.Repeat("k", exchange.MaxKeySize),
 }
 
 func readObject(t *testing.T, client minio.Core, key string) ([]byte, minio.ObjectInfo) {

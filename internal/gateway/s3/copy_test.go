@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"context"
 	"encoding/xml"
 	"maps"
 	"net"
@@ -8,6 +9,7 @@ import (
 	"net/url"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -16,25 +18,29 @@ import (
 
 	"restripe/internal/base/errkind"
 	"restripe/internal/cluster/access"
+	"restripe/internal/gateway/object"
 	"restripe/internal/gateway/s3/apierror"
+	"restripe/internal/gateway/s3/exchange"
+	"restripe/internal/gateway/s3/xmldoc"
+	"restripe/internal/metadata"
 )
 
 // newCopyRequest copies /bucket/source to target, unless extra names another source.
 func newCopyRequest(target string, extra headers) rawRequest {
-	request := rawRequest{method: http.MethodPut, target: target, headers: headers{copySourceHeader: "/bucket/source"}}
+	request := rawRequest{method: http.MethodPut, target: target, headers: headers{exchange.CopySourceHeader: "/bucket/source"}}
 	maps.Copy(request.headers, extra)
 	return request
 }
 
 func TestCopyDirectives(t *testing.T) {
 	fixture := newFixture(t)
-	source := rawRequest{method: http.MethodPut, target: "/bucket/source", body: newContent, headers: headers{"x-amz-meta-a": "old", taggingHeader: "a=old"}}
+	source := rawRequest{method: http.MethodPut, target: "/bucket/source", body: newContent, headers: headers{"x-amz-meta-a": "old", exchange.TaggingHeader: "a=old"}}
 	fixture.requireStatus(http.StatusOK, source.addChecksum(minio.ChecksumSHA1))
 	for _, test := range []struct{ metadataDirective, taggingDirective, expectedMetadata, expectedTag string }{
 		{omittedHeader, omittedHeader, "old", "old"}, {"REPLACE", "COPY", "new", "old"}, {"COPY", "REPLACE", "old", "new"},
 	} {
 		result := fixture.requireStatus(http.StatusOK, newCopyRequest("/bucket/key", headers{
-			metadataDirectiveHeader: test.metadataDirective, taggingDirectiveHeader: test.taggingDirective, "x-amz-meta-a": "new", taggingHeader: "a=new",
+			exchange.MetadataDirectiveHeader: test.metadataDirective, exchange.TaggingDirectiveHeader: test.taggingDirective, "x-amz-meta-a": "new", exchange.TaggingHeader: "a=new",
 		}))
 		assert.Contains(t, result.body, "<ChecksumSHA1>"+minio.ChecksumSHA1.EncodeToString([]byte(newContent))+"</ChecksumSHA1>")
 		fixture.requireContent("key", newContent)
@@ -43,7 +49,7 @@ func TestCopyDirectives(t *testing.T) {
 		assert.Equal(t, headers{"x-amz-meta-a": test.expectedMetadata}, stored.Attributes.Headers)
 		assert.Equal(t, map[string]string{"a": test.expectedTag}, stored.Attributes.Tags)
 	}
-	result := fixture.requireStatus(http.StatusOK, newCopyRequest("/bucket/key", headers{checksumAlgorithmHeader: "crc32"}))
+	result := fixture.requireStatus(http.StatusOK, newCopyRequest("/bucket/key", headers{exchange.ChecksumAlgorithmHeader: "crc32"}))
 	assert.Contains(t, result.body, "<ChecksumCRC32>"+minio.ChecksumCRC32.EncodeToString([]byte(newContent))+"</ChecksumCRC32>")
 }
 
@@ -65,16 +71,16 @@ func TestRefusedCopyChangesNothing(t *testing.T) {
 	later, earlier := time.Now().Add(time.Hour).UTC().Format(http.TimeFormat), time.Now().Add(-time.Hour).UTC().Format(http.TimeFormat)
 	for expected, cases := range map[apierror.Code][]headers{
 		apierror.PreconditionFailed: {
-			{copyConditionPrefix + "if-match": `"other"`}, {copyConditionPrefix + "if-none-match": etag},
-			{copyConditionPrefix + "if-modified-since": later}, {copyConditionPrefix + "if-unmodified-since": earlier},
+			{exchange.CopyConditionPrefix + "if-match": `"other"`}, {exchange.CopyConditionPrefix + "if-none-match": etag},
+			{exchange.CopyConditionPrefix + "if-modified-since": later}, {exchange.CopyConditionPrefix + "if-unmodified-since": earlier},
 		},
 		apierror.InvalidArgument: {
-			{copySourceHeader: ""}, {copySourceHeader: "bucket"}, {copySourceHeader: "bucket/%zz"},
-			{copySourceHeader: "bucket/source?partNumber=1"}, {copySourceHeader: "bucket/source?versionId=1"},
+			{exchange.CopySourceHeader: ""}, {exchange.CopySourceHeader: "bucket"}, {exchange.CopySourceHeader: "bucket/%zz"},
+			{exchange.CopySourceHeader: "bucket/source?partNumber=1"}, {exchange.CopySourceHeader: "bucket/source?versionId=1"},
 		},
-		apierror.NoSuchKey:      {{copySourceHeader: "bucket/missing"}},
-		apierror.NoSuchBucket:   {{copySourceHeader: "missing/source"}},
-		apierror.AccessDenied:   {{sourceOwnerHeader: "other"}, {expectedOwnerHeader: "other"}},
+		apierror.NoSuchKey:      {{exchange.CopySourceHeader: "bucket/missing"}},
+		apierror.NoSuchBucket:   {{exchange.CopySourceHeader: "missing/source"}},
+		apierror.AccessDenied:   {{exchange.SourceOwnerHeader: "other"}, {exchange.ExpectedOwnerHeader: "other"}},
 		apierror.NotImplemented: {{"x-amz-copy-source-server-side-encryption": "AES256"}},
 	} {
 		for _, extra := range cases {
@@ -83,12 +89,12 @@ func TestRefusedCopyChangesNothing(t *testing.T) {
 		}
 	}
 	fixture.requireError(apierror.PreconditionFailed, newCopyRequest("/bucket/key", headers{"if-none-match": "*"}))
-	fixture.requireError(apierror.InvalidArgument, newCopyRequest("/bucket/key", headers{metadataDirectiveHeader: "MERGE"}))
-	fixture.requireError(apierror.InvalidRequest, newCopyRequest("/bucket/key", headers{copySourceHeader: "bucket/key"}))
-	fixture.requireError(apierror.NotImplemented, newCopyRequest("/bucket/key", headers{copyRangeHeader: "bytes=0-1"}))
-	fixture.requireError(apierror.InvalidRange, newCopyRequest(partTarget, headers{copyRangeHeader: "bytes=0-10"}))
+	fixture.requireError(apierror.InvalidArgument, newCopyRequest("/bucket/key", headers{exchange.MetadataDirectiveHeader: "MERGE"}))
+	fixture.requireError(apierror.InvalidRequest, newCopyRequest("/bucket/key", headers{exchange.CopySourceHeader: "bucket/key"}))
+	fixture.requireError(apierror.NotImplemented, newCopyRequest("/bucket/key", headers{exchange.CopyRangeHeader: "bytes=0-1"}))
+	fixture.requireError(apierror.InvalidRange, newCopyRequest(partTarget, headers{exchange.CopyRangeHeader: "bytes=0-10"}))
 	for _, text := range []string{"0-1", "bytes=1-", "bytes=-1", "bytes=2-1", "bytes=0-1,3-4"} {
-		fixture.requireError(apierror.InvalidArgument, newCopyRequest(partTarget, headers{copyRangeHeader: text}))
+		fixture.requireError(apierror.InvalidArgument, newCopyRequest(partTarget, headers{exchange.CopyRangeHeader: text}))
 	}
 	assert.NotContains(t, fixture.getDocument(uploadTarget), "<Part>")
 }
@@ -96,12 +102,12 @@ func TestRefusedCopyChangesNothing(t *testing.T) {
 func TestCopySourceSizeLimit(t *testing.T) {
 	fixture := newOverwriteFixture(t)
 	oversized := newMemoryObject([]byte("0123456789"))
-	oversized.Size = maxPayloadSize + 1
+	oversized.Size = exchange.MaxPayloadSize + 1
 	fixture.backend.buckets[testBucket]["source"] = oversized
 	partTarget := fixture.createUpload("key") + "&partNumber=1"
 	fixture.requireError(apierror.InvalidRequest, newCopyRequest("/bucket/key", nil))
 	fixture.requireError(apierror.InvalidRequest, newCopyRequest(partTarget, nil))
-	fixture.requireStatus(http.StatusOK, newCopyRequest(partTarget, headers{copyRangeHeader: "bytes=0-9"}))
+	fixture.requireStatus(http.StatusOK, newCopyRequest(partTarget, headers{exchange.CopyRangeHeader: "bytes=0-9"}))
 }
 
 func TestCopyNeedsTheReadRightOnItsSource(t *testing.T) {
@@ -112,9 +118,9 @@ func TestCopyNeedsTheReadRightOnItsSource(t *testing.T) {
 	fixture.backend.buckets["readable"] = map[string]memoryObject{"source": newMemoryObject([]byte(newContent))}
 	for _, target := range []string{"/bucket/key", fixture.createUpload("key") + "&partNumber=1"} {
 		fixture.requireError(apierror.AccessDenied, newCopyRequest(target, nil))
-		fixture.requireStatus(http.StatusOK, newCopyRequest(target, headers{copySourceHeader: "readable/source"}))
+		fixture.requireStatus(http.StatusOK, newCopyRequest(target, headers{exchange.CopySourceHeader: "readable/source"}))
 	}
-	fixture.requireError(apierror.AccessDenied, newCopyRequest("/readable/key", headers{copySourceHeader: "readable/source"}))
+	fixture.requireError(apierror.AccessDenied, newCopyRequest("/readable/key", headers{exchange.CopySourceHeader: "readable/source"}))
 }
 
 func TestFailedSourceReadCommitsNothing(t *testing.T) {
@@ -134,7 +140,7 @@ func TestLongCopyKeepsTheConnectionActive(t *testing.T) {
 			require.NoError(t, response.err)
 			require.Equal(t, http.StatusOK, response.status)
 			require.True(t, strings.HasPrefix(response.body, xml.Header+" "), response.body)
-			var root namedElement
+			var root xmldoc.Element
 			require.NoError(t, xml.Unmarshal([]byte(response.body), &root))
 			require.Equal(t, expectedRoot, root.XMLName.Local)
 			require.Equal(t, 1, strings.Count(response.body, "<?xml"))
@@ -159,15 +165,115 @@ func FuzzParseCopySource(f *testing.F) {
 	}
 	f.Add("bucket/key?versionId=null")
 	f.Fuzz(func(t *testing.T, text string) {
-		if source, err := parseCopySource(text); err == nil {
-			require.NoError(t, ValidateBucketName(source.Bucket))
-			require.NoError(t, validateKey(source.Key))
+		if source, err := exchange.ParseCopySource(text); err == nil {
+			require.NoError(t, exchange.ValidateBucketName(source.Bucket))
+			require.NoError(t, exchange.ValidateKey(source.Key))
 		}
 		for _, encoded := range []string{strings.ReplaceAll(url.PathEscape(text), "+", "%2B"), url.QueryEscape(text)} {
-			source, err := parseCopySource("bucket/" + encoded)
-			if require.Equal(t, validateKey(text) == nil, err == nil); err == nil {
+			source, err := exchange.ParseCopySource("bucket/" + encoded)
+			if require.Equal(t, exchange.ValidateKey(text) == nil, err == nil); err == nil {
 				require.Equal(t, text, source.Key)
 			}
 		}
 	})
+}
+
+func TestPlusSignInCopySourceIsASpace(t *testing.T) {
+	fixture := newFixture(t)
+	fixture.storeObject("a+b", "plus")
+	partTarget := fixture.createUpload("key") + "&partNumber=1"
+	// The key with a plus sign is no substitute for the absent key with a space.
+	fixture.requireError(apierror.NoSuchKey, newCopyRequest("/bucket/key", headers{exchange.CopySourceHeader: "bucket/a+b"}))
+	etag := fixture.storeObject("a b", "space")
+	for source, expected := range map[string]string{"bucket/a+b": "space", "bucket/a%20b": "space", "bucket/a%2Bb": "plus"} {
+		fixture.requireStatus(http.StatusOK, newCopyRequest("/bucket/key", headers{exchange.CopySourceHeader: source}))
+		fixture.requireContent("key", expected)
+	}
+	assert.Contains(t, fixture.requireStatus(http.StatusOK, newCopyRequest(partTarget, headers{exchange.CopySourceHeader: "bucket/a+b"})).body, exchange.UnquoteETag(etag))
+	for _, key := range unusualKeys {
+		fixture.storeObject(key, key)
+		fixture.requireStatus(http.StatusOK, newCopyRequest("/bucket/key", headers{exchange.CopySourceHeader: url.QueryEscape("bucket/" + key)}))
+		fixture.requireContent("key", key)
+	}
+}
+
+func TestUnparsableConditionRefusesWrite(t *testing.T) {
+	fixture := newOverwriteFixture(t)
+	etag, uploadTarget := fixture.storeObject("source", newContent), fixture.createUpload("key")
+	partTarget := uploadTarget + "&partNumber=1"
+	for _, target := range []string{"/bucket/key", partTarget} {
+		for _, name := range []string{"if-modified-since", "if-unmodified-since"} {
+			for _, value := range []string{"", "yesterday", "2001-01-01"} {
+				fixture.requireError(apierror.InvalidArgument, newCopyRequest(target, headers{exchange.CopyConditionPrefix + name: value}))
+			}
+		}
+		for _, value := range []string{"Mon, 01 Jan 2001 00:00:00 UTC", "Mon, 01 Jan 2001 00:00:00 +0000", "Mon, 1 Jan 2001 00:00:00 GMT", "2001-01-01T00:00:00Z"} {
+			fixture.requireError(apierror.PreconditionFailed, newCopyRequest(target, headers{exchange.CopyConditionPrefix + "if-unmodified-since": value}))
+		}
+		later := time.Now().Add(time.Hour).Format(time.RFC3339)
+		fixture.requireError(apierror.PreconditionFailed, newCopyRequest(target, headers{exchange.CopyConditionPrefix + "if-modified-since": later}))
+		fixture.requireError(apierror.InvalidArgument, newCopyRequest(target, headers{exchange.CopyConditionPrefix + "if-match": etag, exchange.CopyConditionPrefix + "if-none-match": ""}))
+	}
+	fixture.requireError(apierror.InvalidArgument, newCopyRequest(partTarget, headers{exchange.CopyRangeHeader: ""}))
+	assert.NotContains(t, fixture.getDocument(uploadTarget), "<Part>")
+}
+
+func TestEmptyIfRangeSelectsWholeObject(t *testing.T) {
+	fixture := newOverwriteFixture(t)
+	response := fixture.requireStatus(http.StatusOK, rawRequest{method: http.MethodGet, target: "/bucket/key", headers: headers{"range": "bytes=0-0", "if-range": ""}})
+	assert.Equal(t, oldContent, response.body)
+}
+
+const proposedVersionID, committedVersionID metadata.VersionID = "proposed", "committed"
+
+func (*memoryBackend) ProposeVersionID(context.Context, string, string) (metadata.VersionID, error) {
+	return proposedVersionID, nil
+}
+
+// timedBackend takes fixed times for the transfer and the commit of a write, and assigns version IDs.
+type timedBackend struct {
+	*memoryBackend
+	transferTime, commitTime time.Duration
+}
+
+func (backend timedBackend) PutObject(ctx context.Context, request object.PutRequest) (metadata.Object, error) {
+	time.Sleep(backend.transferTime)
+	version, err := backend.memoryBackend.PutObject(ctx, request)
+	version.VersionID = committedVersionID
+	if announced := request.BeginCommit(); announced != nil {
+		version.VersionID = *announced
+	}
+	time.Sleep(backend.commitTime)
+	return version, err
+}
+
+// connectWithPipe returns the client's end of a connection to server. It must be called in a bubble of synctest.
+func connectWithPipe(t *testing.T, server *http.Server) net.Conn {
+	listener := make(pipeListener)
+	go func() { _ = server.Serve(listener) }()
+	clientEnd, serverEnd := net.Pipe()
+	listener <- serverEnd
+	t.Cleanup(func() {
+		require.NoError(t, clientEnd.Close())
+		require.NoError(t, server.Shutdown(context.Background()))
+	})
+	return clientEnd
+}
+
+func TestLongCopyReportsItsVersionID(t *testing.T) {
+	for expected, backend := range map[metadata.VersionID]timedBackend{
+		proposedVersionID:  {newMemoryBackend(), 3 * expectedKeepAliveInterval, time.Second},
+		committedVersionID: {newMemoryBackend(), expectedKeepAliveInterval - time.Second, 2 * time.Second},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			backend.buckets[testBucket] = map[string]memoryObject{"source": newMemoryObject([]byte(newContent))}
+			connection := connectWithPipe(t, NewServer(backend, testOptions))
+			head, _ := newCopyRequest("/bucket/key", nil).encodeRequest()
+			writeText(t, connection, head)
+			response := readResponse(timeoutReader{connection}, http.MethodPut)
+			require.NoError(t, response.err)
+			require.Contains(t, response.body, "<CopyObjectResult")
+			require.EqualValues(t, expected, response.header.Get("x-amz-version-id"))
+		})
+	}
 }

@@ -12,6 +12,7 @@ import (
 	"restripe/internal/base/budget"
 	"restripe/internal/cluster/access"
 	"restripe/internal/gateway/s3/apierror"
+	"restripe/internal/gateway/s3/exchange"
 )
 
 func newLimitedKeyStore(limits access.Customer) singleKeyStore {
@@ -22,7 +23,7 @@ func newLimitedKeyStore(limits access.Customer) singleKeyStore {
 
 func TestQuotaRefusesOnlyWhatAddsBytes(t *testing.T) {
 	const content = "7 bytes"
-	copyHeaders := headers{copySourceHeader: "bucket/key"}
+	copyHeaders := headers{exchange.CopySourceHeader: "bucket/key"}
 	for _, test := range []struct {
 		request rawRequest
 		// requiredBytes is the least remaining quota with which the request succeeds.
@@ -91,9 +92,9 @@ func TestLimitsCoverEveryRequestAndTheBytesOfObjects(t *testing.T) {
 
 func TestSuspensionRefusesEveryRoute(t *testing.T) {
 	keys := newLimitedKeyStore(access.Customer{IsSuspended: true})
-	for _, route := range append([]route{formRoute}, routes...) {
-		call := &call{keys: keys, ctx: t.Context(), caller: keys.key, bucket: testBucket}
-		require.ErrorContains(t, call.authorizeRoute(&route), "is suspended", "%s on %s", route.method, route.scope)
+	for _, route := range append([]route{formRoute}, newRoutes(nil, nil)...) {
+		request := newAuthenticatedRequest(t, keys)
+		require.ErrorContains(t, route.authorizeRequest(request), "is suspended", "%s on %s", route.method, route.scope)
 	}
 	newKeyFixture(t, keys).requireError(apierror.AccessDenied, rawRequest{method: http.MethodGet, target: "/"})
 }

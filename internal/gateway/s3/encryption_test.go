@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/gateway/s3/apierror"
+	"restripe/internal/gateway/s3/httpconn"
 )
 
 func TestInvalidEncryptionHeadersChangeNothing(t *testing.T) {
@@ -80,7 +81,7 @@ func TestOnlyATrustedProxyDeclaresTLS(t *testing.T) {
 		{"192.0.2.1:1", "https", false},
 	} {
 		request := &http.Request{RemoteAddr: test.peer, Header: http.Header{"X-Forwarded-Proto": {test.protocol}}}
-		require.Equal(t, test.expected, isSecureRequest(request, proxies), "%+v", test)
-		require.False(t, isSecureRequest(request, nil))
+		require.Equal(t, test.expected, httpconn.IsSecureRequest(request, proxies), "%+v", test)
+		require.False(t, httpconn.IsSecureRequest(request, nil))
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -141,3 +142,14 @@ func (response rawResponse) requireCode(t *testing.T, expected apierror.Code) (m
 	require.Equal(t, response.header.Get("X-Amz-Request-Id"), result.RequestID)
 	return result.Message
 }
+
+// The values that the tests expect of the packages behind the server.
+const (
+	expectedKeepAliveInterval     = 20 * time.Second
+	expectedProgressCheckInterval = time.Second
+	expectedAnonymousMemoryBytes  = 256 << 20
+	expectedReadAheadBytes        = 20 << 10
+	expectedTransferSize          = 256 << 10
+	expectedDeleteKeyCount        = 1000
+	expectedDocumentTagCount      = 160_000
+)

@@ -7,66 +7,68 @@ import (
 
 	"restripe/internal/base/checksum"
 	"restripe/internal/gateway/s3/apierror"
+	"restripe/internal/gateway/s3/bucketapi"
+	"restripe/internal/gateway/s3/exchange"
 	"restripe/internal/gateway/s3/payload"
-)
-
-const (
-	amzPrefix          = "x-amz-"
-	userMetadataPrefix = "x-amz-meta-"
-	storageClassHeader = "x-amz-storage-class"
-	objectSizeHeader   = "x-amz-mp-object-size"
+	"restripe/internal/gateway/s3/sse"
 )
 
 // headerRules maps the lower-case name of each restricted header that an operation implements to the values
-// that it implements. A nil list allows any value. The key userMetadataPrefix stands for all user metadata.
+// that it implements. A nil list allows any value. The key UserMetadataPrefix stands for all user metadata.
 type headerRules map[string][]string
 
 var (
 	// neutralHeaders have the same effect, if any, on every operation.
 	neutralHeaders = []string{
-		"x-amz-date", "x-amz-content-sha256", "x-amz-user-agent", "x-amz-api-version", "x-amz-te", "x-amz-request-payer", expectedOwnerHeader,
+		"x-amz-date", "x-amz-content-sha256", "x-amz-user-agent", "x-amz-api-version", "x-amz-te", "x-amz-request-payer", exchange.ExpectedOwnerHeader,
 	}
 
 	checksumRules     = newChecksumRules()
-	checksumTypeRules = headerRules{checksumAlgorithmHeader: checksum.Algorithms, checksumTypeHeader: {"COMPOSITE", "FULL_OBJECT"}}
+	checksumTypeRules = headerRules{exchange.ChecksumAlgorithmHeader: checksum.Algorithms, exchange.ChecksumTypeHeader: {"COMPOSITE", "FULL_OBJECT"}}
 	payloadRules      = mergeRules(checksumRules, checksumTypeRules, headerRules{
 		"x-amz-decoded-content-length": nil, "x-amz-trailer": nil, "x-amz-sdk-checksum-algorithm": checksum.Algorithms,
 	})
-	aclRules    = headerRules{aclHeader: {"private", "bucket-owner-full-control", "bucket-owner-read"}}
+	aclRules    = headerRules{exchange.ACLHeader: {"private", "bucket-owner-full-control", "bucket-owner-read"}}
 	bucketRules = mergeRules(aclRules, headerRules{
-		bucketLockHeader: {"true", "false"}, ownershipHeader: ownerships, "x-amz-bucket-namespace": {"global"},
+		exchange.BucketLockHeader: {"true", "false"}, exchange.OwnershipHeader: bucketapi.Ownerships, "x-amz-bucket-namespace": {"global"},
 	})
 	attributeRules = mergeRules(aclRules, encryptionRules, headerRules{
-		taggingHeader: nil, lockModeHeader: nil, retainUntilHeader: nil, legalHoldHeader: nil, userMetadataPrefix: nil, storageClassHeader: nil,
+		exchange.TaggingHeader: nil, exchange.LockModeHeader: nil, exchange.RetainUntilHeader: nil, exchange.LegalHoldHeader: nil, exchange.UserMetadataPrefix: nil, exchange.StorageClassHeader: nil,
 	})
 	writeConditionRules = headerRules{"if-match": nil, "if-none-match": nil}
-	completionRules     = mergeRules(encryptionRules, headerRules{objectSizeHeader: nil})
+	completionRules     = mergeRules(encryptionRules, headerRules{exchange.ObjectSizeHeader: nil})
 	readRules           = mergeRules(newReadConditionRules(""), encryptionRules,
 		headerRules{"if-range": nil, "x-amz-checksum-mode": nil})
 	objectAttributesRules = mergeRules(newReadConditionRules(""), encryptionRules, headerRules{
-		attributeNamesHeader: nil, maxPartsHeader: nil, partMarkerHeader: nil,
+		exchange.AttributeNamesHeader: nil, exchange.MaxPartsHeader: nil, exchange.PartMarkerHeader: nil,
 	})
-	copySourceRules = mergeRules(newReadConditionRules(copyConditionPrefix), sourceEncryptionRules, headerRules{
-		copySourceHeader: nil, sourceOwnerHeader: nil,
+	copySourceRules = mergeRules(newReadConditionRules(exchange.CopyConditionPrefix), sourceEncryptionRules, headerRules{
+		exchange.CopySourceHeader: nil, exchange.SourceOwnerHeader: nil,
 	})
-	copyPartRules   = mergeRules(copySourceRules, encryptionRules, headerRules{copyRangeHeader: nil})
+	copyPartRules   = mergeRules(copySourceRules, encryptionRules, headerRules{exchange.CopyRangeHeader: nil})
 	copyObjectRules = mergeRules(copySourceRules, attributeRules, writeConditionRules, headerRules{
-		metadataDirectiveHeader: nil, taggingDirectiveHeader: nil, checksumAlgorithmHeader: checksum.Algorithms,
+		exchange.MetadataDirectiveHeader: nil, exchange.TaggingDirectiveHeader: nil, exchange.ChecksumAlgorithmHeader: checksum.Algorithms,
 		// No object has annotations, so both values have the same effect. The AWS CLI sends this header with each small copy.
 		"x-amz-object-annotation-directive": {"COPY", "EXCLUDE"},
 	})
-	deleteRules = headerRules{bypassHeader: nil}
+	deleteRules           = headerRules{exchange.BypassHeader: nil}
+	deleteConditionRules  = headerRules{"if-match": nil, exchange.MatchSizeHeader: nil, exchange.MatchModifiedHeader: nil}
+	originRules           = newNameRules(exchange.OriginHeaders)
+	encryptionRules       = newNameRules(sse.ObjectHeaders)
+	sourceEncryptionRules = newNameRules(sse.SourceHeaders)
+	// lifecycleRules accepts the header that SDKs may send, which concerns only transitions.
+	lifecycleRules = mergeRules(payloadRules, headerRules{"x-amz-transition-default-minimum-object-size": nil})
 )
 
 // isRestrictedHeader reports whether ignoring the header could mislead a client about the result of its request.
 func isRestrictedHeader(name string) bool {
-	return strings.HasPrefix(name, amzPrefix) && !slices.Contains(neutralHeaders, name) ||
+	return strings.HasPrefix(name, exchange.AmzPrefix) && !slices.Contains(neutralHeaders, name) ||
 		strings.HasPrefix(name, "if-") || name == "content-range"
 }
 
 func getRuleName(headerName string) string {
-	if strings.HasPrefix(headerName, userMetadataPrefix) {
-		return userMetadataPrefix
+	if strings.HasPrefix(headerName, exchange.UserMetadataPrefix) {
+		return exchange.UserMetadataPrefix
 	}
 	return headerName
 }
@@ -104,4 +106,12 @@ func mergeRules(sources ...headerRules) headerRules {
 		maps.Copy(merged, source)
 	}
 	return merged
+}
+
+func newNameRules(names []string) headerRules {
+	rules := headerRules{}
+	for _, name := range names {
+		rules[name] = nil
+	}
+	return rules
 }

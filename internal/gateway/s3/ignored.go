@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+
+	"restripe/internal/gateway/s3/exchange"
 )
 
 // Clients send headers and query parameters for which an operation has no use. This file decides which of those cannot
@@ -25,16 +27,16 @@ var (
 
 	// inertRules has the headers that only other operations read, and the values that request what is always the case.
 	inertRules = mergeRules(aclRules, headerRules{
-		storageClassHeader: storageClasses, metadataDirectiveHeader: nil, taggingDirectiveHeader: nil, bypassHeader: nil,
+		exchange.StorageClassHeader: exchange.StorageClasses, exchange.MetadataDirectiveHeader: nil, exchange.TaggingDirectiveHeader: nil, exchange.BypassHeader: nil,
 		"x-amz-checksum-mode": nil, "x-amz-sdk-checksum-algorithm": nil, "x-amz-bucket-object-lock-token": nil,
 		"x-amz-server-side-encryption-bucket-key-enabled": {"false"}, "x-amz-cf-id": nil, "x-amz-request-id": nil,
 	})
 	// descriptionRules has the headers that some clients repeat in each request for an object. They apply only when it or its upload is created.
-	descriptionRules = headerRules{userMetadataPrefix: nil, taggingHeader: nil}
+	descriptionRules = headerRules{exchange.UserMetadataPrefix: nil, exchange.TaggingHeader: nil}
 )
 
 func listSubresources() (names []string) {
-	for _, route := range routes {
+	for _, route := range newRoutes(nil, nil) {
 		names = append(names, route.subresource)
 	}
 	return names
@@ -60,14 +62,14 @@ func (route *route) canIgnoreParameter(name, value string) bool {
 
 // isConditionHeader takes a name in lower case.
 func isConditionHeader(name string) bool {
-	return strings.HasPrefix(name, "if-") || strings.HasPrefix(name, amzPrefix+"if-")
+	return strings.HasPrefix(name, "if-") || strings.HasPrefix(name, exchange.AmzPrefix+"if-")
 }
 
 // isEmptyValueSignificant reports whether an empty header differs from an absent one. Without an empty condition, copy source or
 // checksum, a write would succeed that the client meant to restrict.
 func isEmptyValueSignificant(name string) bool {
 	_, isChecksum := checksumRules[name]
-	return isChecksum || isConditionHeader(name) || strings.HasPrefix(name, copySourceHeader) || strings.HasPrefix(name, userMetadataPrefix)
+	return isChecksum || isConditionHeader(name) || strings.HasPrefix(name, exchange.CopySourceHeader) || strings.HasPrefix(name, exchange.UserMetadataPrefix)
 }
 
 // canIgnoreHeader applies to a restricted header, whose name is in lower case.
@@ -83,17 +85,17 @@ func (route *route) canIgnoreHeader(name, value string) bool {
 		// The full response is always a valid answer to a cache's revalidation.
 		return name == "if-none-match" || name == "if-modified-since" || name == "if-range"
 	case route.isRead():
-		return !strings.HasPrefix(name, amzPrefix+"server-side-encryption") && name != amzPrefix+"security-token"
+		return !strings.HasPrefix(name, exchange.AmzPrefix+"server-side-encryption") && name != exchange.AmzPrefix+"security-token"
 	case route.method == http.MethodDelete:
 		return descriptionRules.allowsHeader(name, value) || payloadRules.allowsHeader(name, value)
 	}
 	return route.subresource == "uploadId" && descriptionRules.allowsHeader(name, value)
 }
 
-// removeIgnoredInput leaves in the header and query of the call only what route implements, and what it must refuse.
-func (call *call) removeIgnoredInput(route *route) {
-	maps.DeleteFunc(call.query, func(name string, _ []string) bool { return !route.hasParameter(name) })
-	maps.DeleteFunc(call.header, func(name string, values []string) bool {
+// removeIgnoredInput leaves in the header and query of request only what route implements, and what it must refuse.
+func (route *route) removeIgnoredInput(request *exchange.Request) {
+	maps.DeleteFunc(request.Query, func(name string, _ []string) bool { return !route.hasParameter(name) })
+	maps.DeleteFunc(request.Header, func(name string, values []string) bool {
 		name = strings.ToLower(name)
 		return isRestrictedHeader(name) && route.canIgnoreHeader(name, strings.Join(values, ","))
 	})

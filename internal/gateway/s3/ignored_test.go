@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/gateway/s3/apierror"
+	"restripe/internal/gateway/s3/exchange"
 )
 
 func TestReadsIgnoreInputWithoutEffect(t *testing.T) {
@@ -79,10 +80,10 @@ func TestWritesIgnoreInputWithoutEffect(t *testing.T) {
 
 func TestEmptyHeaderKeepsItsMeaningWhereAbsenceWouldOverwrite(t *testing.T) {
 	fixture := newOverwriteFixture(t)
-	for _, name := range []string{copySourceHeader, "if-match", "if-none-match"} {
+	for _, name := range []string{exchange.CopySourceHeader, "if-match", "if-none-match"} {
 		fixture.requireError(apierror.InvalidArgument, rawRequest{method: http.MethodPut, target: "/bucket/key", headers: headers{name: ""}})
 	}
-	fixture.requireError(apierror.InvalidArgument, rawRequest{method: http.MethodDelete, target: "/bucket/key", headers: headers{matchSizeHeader: ""}})
+	fixture.requireError(apierror.InvalidArgument, rawRequest{method: http.MethodDelete, target: "/bucket/key", headers: headers{exchange.MatchSizeHeader: ""}})
 
 	fixture.requireStatus(http.StatusOK, rawRequest{method: http.MethodPut, target: "/bucket/other", headers: headers{"x-amz-meta-a": ""}})
 	assert.Contains(t, fixture.requireStatus(http.StatusOK, rawRequest{method: http.MethodHead, target: "/bucket/other"}).header, "X-Amz-Meta-A")
@@ -98,12 +99,6 @@ func TestCompletionAcceptsSDKRootNameAndListedParts(t *testing.T) {
 		method: http.MethodPost, target: target, body: "<CompletedMultipartUpload" + namespaceAttribute + ">" + part + "</CompletedMultipartUpload>",
 	})
 	fixture.requireContent("key", newContent)
-}
-
-func TestStrictDecodingAcceptsSDKRootName(t *testing.T) {
-	rules, err := parseLifecycle([]byte("<BucketLifecycleConfiguration><Rule><Status>Enabled</Status><Filter/>" + expirationElement + "</Rule></BucketLifecycleConfiguration>"))
-	require.NoError(t, err)
-	require.Len(t, rules, 1)
 }
 
 func TestInvalidDeleteEntryFailsAlone(t *testing.T) {

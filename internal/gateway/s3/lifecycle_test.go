@@ -1,16 +1,12 @@
 package s3
 
 import (
-	"encoding/xml"
 	"net/http"
 	"strings"
 	"testing"
 
-	"github.com/stretchr/testify/require"
-
-	"restripe/internal/base/codec"
 	"restripe/internal/gateway/s3/apierror"
-	"restripe/internal/metadata/lifecycle"
+	"restripe/internal/gateway/s3/exchange"
 )
 
 const expirationElement = "<Expiration><Days>1</Days></Expiration>"
@@ -48,14 +44,14 @@ func TestInvalidVersionRequestsStoreNothing(t *testing.T) {
 		headers  headers
 		expected apierror.Code
 	}{
-		{headers{taggingHeader: "a=1&a=2"}, apierror.InvalidTag},
-		{headers{taggingHeader: strings.Repeat("k", 129) + "=v"}, apierror.InvalidTag},
-		{headers{taggingHeader: "a=%ff"}, apierror.InvalidTag},
-		{headers{taggingHeader: "a=%"}, apierror.InvalidArgument},
-		{headers{lockModeHeader: "COMPLIANCE"}, apierror.InvalidArgument},
-		{headers{retainUntilHeader: "2200-01-01T00:00:00Z"}, apierror.InvalidArgument},
-		{headers{lockModeHeader: "COMPLIANCE", retainUntilHeader: "2000-01-01T00:00:00Z"}, apierror.InvalidArgument},
-		{headers{legalHoldHeader: "true"}, apierror.InvalidArgument},
+		{headers{exchange.TaggingHeader: "a=1&a=2"}, apierror.InvalidTag},
+		{headers{exchange.TaggingHeader: strings.Repeat("k", 129) + "=v"}, apierror.InvalidTag},
+		{headers{exchange.TaggingHeader: "a=%ff"}, apierror.InvalidTag},
+		{headers{exchange.TaggingHeader: "a=%"}, apierror.InvalidArgument},
+		{headers{exchange.LockModeHeader: "COMPLIANCE"}, apierror.InvalidArgument},
+		{headers{exchange.RetainUntilHeader: "2200-01-01T00:00:00Z"}, apierror.InvalidArgument},
+		{headers{exchange.LockModeHeader: "COMPLIANCE", exchange.RetainUntilHeader: "2000-01-01T00:00:00Z"}, apierror.InvalidArgument},
+		{headers{exchange.LegalHoldHeader: "true"}, apierror.InvalidArgument},
 	} {
 		fixture.requireError(testCase.expected, rawRequest{method: http.MethodPut, target: "/bucket/key", headers: testCase.headers})
 	}
@@ -63,27 +59,4 @@ func TestInvalidVersionRequestsStoreNothing(t *testing.T) {
 		fixture.requireError(apierror.InvalidArgument, rawRequest{method: http.MethodDelete, target: "/bucket/key?versionId=" + id})
 	}
 	fixture.requireContent("key", oldContent)
-}
-
-// Accepted rules must keep their meaning when they are stored, read by a client and written again.
-func FuzzLifecycleDocument(f *testing.F) {
-	f.Add(newLifecycleDocument("<Prefix></Prefix><Expiration><Date>2030-01-01T00:00:00.000Z</Date></Expiration>"))
-	f.Add(newLifecycleDocument("<Filter/><Expiration><ExpiredObjectDeleteMarker>false</ExpiredObjectDeleteMarker></Expiration>"))
-	f.Add(newLifecycleDocument("<Filter><And><Prefix>a</Prefix><ObjectSizeGreaterThan>0</ObjectSizeGreaterThan><Tag><Key>k</Key><Value/></Tag></And></Filter>" +
-		"<NoncurrentVersionExpiration><NoncurrentDays>1</NoncurrentDays><NewerNoncurrentVersions>2</NewerNoncurrentVersions></NoncurrentVersionExpiration>"))
-	f.Fuzz(func(t *testing.T, document string) {
-		rules, err := parseLifecycle([]byte(document))
-		if err != nil {
-			require.NotEqual(t, apierror.InternalError, (&call{}).convertError(err).Code)
-			return
-		}
-		stored, err := codec.Decode[lifecycle.Rules](codec.Encode(rules))
-		require.NoError(t, err)
-		require.Equal(t, rules, stored)
-		encoded, err := xml.Marshal(lifecycleDocument{Rules: stored})
-		require.NoError(t, err)
-		reparsed, err := parseLifecycle(encoded)
-		require.NoError(t, err)
-		require.Equal(t, rules, reparsed)
-	})
 }

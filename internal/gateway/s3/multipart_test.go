@@ -12,9 +12,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/gateway/s3/apierror"
+	"restripe/internal/gateway/s3/exchange"
 )
 
-// uploadPart sends a part with a CRC32 trailer, and returns its element for the completion.
+// UploadPart sends a part with a CRC32 trailer, and returns its element for the completion.
 func (fixture *fixture) uploadPart(uploadTarget string, number int, content string) string {
 	request := rawRequest{method: http.MethodPut, target: fmt.Sprint(uploadTarget, "&partNumber=", number), body: content, mode: signedTrailerMode}
 	header := fixture.requireStatus(http.StatusOK, request.addChecksum(minio.ChecksumCRC32)).header
@@ -34,7 +35,7 @@ func TestCompleteUpload(t *testing.T) {
 		last, first := fixture.uploadPart(target, 10_000, "last"), fixture.uploadPart(target, 1, "first ")
 		fixture.uploadPart(target, 2, "unused")
 		request := newCompleteRequest(target, first+last, headers{
-			"x-amz-checksum-crc32": minio.ChecksumCRC32.EncodeToString([]byte("first last")), "x-amz-checksum-type": "FULL_OBJECT", objectSizeHeader: "10",
+			"x-amz-checksum-crc32": minio.ChecksumCRC32.EncodeToString([]byte("first last")), "x-amz-checksum-type": "FULL_OBJECT", exchange.ObjectSizeHeader: "10",
 		})
 		request.body = strings.Replace(request.body, ">", attribute+">", 1)
 		assert.Contains(t, fixture.requireStatus(http.StatusOK, request).body, "<Location>http://localhost/bucket/key</Location>")
@@ -58,15 +59,15 @@ func TestInvalidCompletionCommitsNothing(t *testing.T) {
 		{strings.Replace(first, "<ETag>", "<ETag>0", 1), nil, apierror.InvalidPart},
 		{strings.Replace(first, "<ChecksumCRC32>", "<ChecksumCRC32>A", 1), nil, apierror.InvalidPart},
 		{strings.ReplaceAll(first, "CRC32", "SHA384"), nil, apierror.NotImplemented},
-		{strings.Replace(first, ">1<", ">3<", 1), headers{objectSizeHeader: "5"}, apierror.InvalidPart},
-		{first + second, headers{objectSizeHeader: "-5"}, apierror.InvalidArgument},
+		{strings.Replace(first, ">1<", ">3<", 1), headers{exchange.ObjectSizeHeader: "5"}, apierror.InvalidPart},
+		{first + second, headers{exchange.ObjectSizeHeader: "-5"}, apierror.InvalidArgument},
 		{first + second, headers{"if-none-match": "*"}, apierror.PreconditionFailed},
 	} {
 		fixture.requireError(test.expected, newCompleteRequest(target, test.parts, test.headers))
 	}
 	fixture.requireStatus(http.StatusNoContent, rawRequest{method: http.MethodDelete, target: target})
 	for _, target := range []string{target, "/bucket/key?uploadId=invalid", "/bucket/key?uploadId="} {
-		fixture.requireError(apierror.NoSuchUpload, newCompleteRequest(target, first, headers{objectSizeHeader: "5"}))
+		fixture.requireError(apierror.NoSuchUpload, newCompleteRequest(target, first, headers{exchange.ObjectSizeHeader: "5"}))
 		fixture.requireError(apierror.NoSuchUpload, rawRequest{method: http.MethodDelete, target: target})
 		fixture.requireError(apierror.NoSuchUpload, rawRequest{method: http.MethodGet, target: target + "&max-parts=0"})
 		fixture.requireError(apierror.NoSuchUpload, rawRequest{method: http.MethodPut, target: target + "&partNumber=1"})
@@ -91,14 +92,17 @@ func TestUploadChecksumSchemes(t *testing.T) {
 		{"sha256", omittedHeader, "COMPOSITE"}, {"CRC32", "FULL_OBJECT", "FULL_OBJECT"}, {"CRC64NVME", omittedHeader, "FULL_OBJECT"},
 		{"SHA1", "FULL_OBJECT", ""}, {"CRC64NVME", "COMPOSITE", ""}, {omittedHeader, "COMPOSITE", ""},
 	} {
-		request := rawRequest{method: http.MethodPost, target: "/bucket/key?uploads", headers: headers{checksumAlgorithmHeader: test.algorithm, checksumTypeHeader: test.checksumType}}
+		request := rawRequest{method: http.MethodPost, target: "/bucket/key?uploads", headers: headers{exchange.ChecksumAlgorithmHeader: test.algorithm, exchange.ChecksumTypeHeader: test.checksumType}}
 		if test.expectedType == "" {
 			fixture.requireError(apierror.InvalidRequest, request)
 			continue
 		}
 		response := fixture.requireStatus(http.StatusOK, request)
-		assert.Equal(t, test.expectedType, response.header.Get(checksumTypeHeader))
-		var upload uploadFields
+		assert.Equal(t, test.expectedType, response.header.Get(exchange.ChecksumTypeHeader))
+		var upload struct {
+			Bucket, Key string
+			UploadID    string `xml:"UploadId"`
+		}
 		require.NoError(t, xml.Unmarshal([]byte(response.body), &upload))
 		part := rawRequest{method: http.MethodPut, target: "/bucket/key?partNumber=1&uploadId=" + upload.UploadID, body: "part"}
 		assert.NotEmpty(t, fixture.requireStatus(http.StatusOK, part).header.Get("X-Amz-Checksum-"+test.algorithm))

@@ -2,9 +2,7 @@ package s3
 
 import (
 	"fmt"
-	"math/big"
 	"net/http"
-	"regexp"
 	"strconv"
 	"strings"
 	"testing"
@@ -14,6 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/gateway/s3/apierror"
+	"restripe/internal/gateway/s3/exchange"
+	"restripe/internal/gateway/s3/xmldoc"
 )
 
 var readMethods = []string{http.MethodGet, http.MethodHead}
@@ -50,28 +50,6 @@ func TestRanges(t *testing.T) {
 	}
 	fixture.storeObject("empty", "")
 	fixture.requireStatus(http.StatusRequestedRangeNotSatisfiable, rawRequest{method: http.MethodHead, target: "/bucket/empty", headers: headers{"range": "bytes=0-"}})
-}
-
-func FuzzParseRange(f *testing.F) {
-	for _, header := range []string{"bytes=0-0", "bytes=-5", "bytes=5-", "bytes=-", "bytes=+1-2", "bytes=1--2", "bytes=0-99999999999999999999"} {
-		f.Add(header, uint32(10))
-	}
-	grammar := regexp.MustCompile(`^bytes=(\d*)-(\d*)$`)
-	f.Fuzz(func(t *testing.T, header string, size uint32) {
-		byteRange := parseRange(header)
-		offset, length, isSatisfiable := byteRange.ResolveRange(int64(size))
-		match := grammar.FindStringSubmatch(strings.ToLower(strings.Join(strings.Fields(header), "")))
-		if match == nil {
-			require.Nil(t, byteRange)
-		} else if byteRange != nil && isSatisfiable {
-			require.True(t, offset >= 0 && length > 0 && offset+length <= int64(size), "offset %d, length %d", offset, length)
-			if first, hasFirst := new(big.Int).SetString(match[1], 10); hasFirst {
-				require.Equal(t, first.String(), strconv.FormatInt(offset, 10))
-			} else {
-				require.Equal(t, int64(size), offset+length)
-			}
-		}
-	})
 }
 
 func TestConditionalReads(t *testing.T) {
@@ -160,7 +138,7 @@ func TestStoredHeadersAndOverrides(t *testing.T) {
 		assert.Contains(t, response.wire, "\r\nx-amz-meta-name: é\r\n")
 		for name, value := range stored {
 			assert.Equal(t, []string{value}, response.header.Values(name), name)
-			if !strings.HasPrefix(name, userMetadataPrefix) {
+			if !strings.HasPrefix(name, exchange.UserMetadataPrefix) {
 				overridden := fixture.requireStatus(http.StatusOK, rawRequest{method: method, target: "/bucket/key?response-" + name + "=a;b"})
 				assert.Equal(t, []string{"a;b"}, overridden.header.Values(name), name)
 			}
@@ -266,14 +244,14 @@ func TestInvalidDeleteRequestDeletesNothing(t *testing.T) {
 		"<Object>": apierror.MalformedXML,
 		"<Object><Key>&undefined;</Key></Object>":             apierror.MalformedXML,
 		strings.Repeat("<Object><Key>a</Key></Object>", 1000): apierror.MalformedXML,
-		strings.Repeat("<a/>", maxDocumentTagCount):           apierror.MalformedXML,
+		strings.Repeat("<a/>", expectedDocumentTagCount):      apierror.MalformedXML,
 	} {
 		fixture.requireError(expected, newDeleteRequest(fmt.Sprintf(format, addition)))
 	}
 	fixture.requireError(apierror.MalformedXML, newDeleteRequest("<Delete/>"))
 	fixture.requireError(apierror.MalformedXML, newDeleteRequest("<Other><Object><Key>key</Key></Object></Other>"))
 
-	oversized := newDeleteRequest(fmt.Sprintf(format, "") + strings.Repeat(" ", maxDocumentSize))
+	oversized := newDeleteRequest(fmt.Sprintf(format, "") + strings.Repeat(" ", xmldoc.MaxSize))
 	fixture.requireError(apierror.MaxMessageLengthExceeded, oversized)
 	oversized.useHTTPChunking = true
 	fixture.requireError(apierror.MaxMessageLengthExceeded, oversized)

@@ -8,16 +8,11 @@ import (
 
 	"restripe/internal/base/timing"
 	"restripe/internal/gateway/s3/apierror"
+	"restripe/internal/gateway/s3/exchange"
 )
 
-const (
-	// abortedErrorCode stands for a response whose body was cut short.
-	abortedErrorCode = "ResponseAborted"
-	// StatusClientDisconnected and disconnectedErrorCode are recorded, and never sent, for a request that its client
-	// has abandoned. The status is that of nginx.
-	StatusClientDisconnected = 499
-	disconnectedErrorCode    = "ClientDisconnected"
-)
+// StatusClientDisconnected is recorded, and never sent, for a request that its client has abandoned. It is that of nginx.
+const StatusClientDisconnected = 499
 
 // Outcome describes a finished request.
 type Outcome struct {
@@ -36,41 +31,43 @@ type Outcome struct {
 }
 
 func (call *call) reportOutcome(observe func(Outcome), startedAt time.Time) {
+	request, response := call.request, call.response
 	now := time.Now()
 	customer, bucket := call.getBilledBucket()
 	observe(Outcome{
 		Customer: customer, Bucket: bucket,
-		Method: call.request.Method, Status: call.getRecordedStatus(), IsObjectRead: call.isObjectRead,
-		IsAborted: call.errorCode == abortedErrorCode && call.response.err == nil && call.ctx.Err() == nil,
-		Duration:  now.Sub(startedAt), TimeToFirstByte: cmp.Or(call.response.firstWriteAt, now).Sub(startedAt),
-		ReceivedBytes: call.body.byteCount, SentBytes: call.response.byteCount,
+		Method: request.HTTP.Method, Status: call.getRecordedStatus(), IsObjectRead: response.Summary.IsObjectRead,
+		IsAborted: response.Summary.ErrorCode == exchange.AbortedErrorCode && response.GetError() == nil && request.Context.Err() == nil,
+		Duration:  now.Sub(startedAt), TimeToFirstByte: cmp.Or(response.GetFirstWriteTime(), now).Sub(startedAt),
+		ReceivedBytes: request.Body.GetByteCount(), SentBytes: response.GetByteCount(),
 		PhaseDurations: call.trace.GetSummary().Durations,
 	})
 }
 
 // getBilledBucket omits a bucket that may not exist, so that arbitrary names do not fill the usage records.
 func (call *call) getBilledBucket() (customer, bucket string) {
-	if call.signature == nil {
+	request, response := call.request, call.response
+	if request.Caller.GetSignature() == nil {
 		return "", ""
 	}
 	switch status := call.getRecordedStatus(); status {
 	case http.StatusNotFound, http.StatusPreconditionFailed, http.StatusRequestedRangeNotSatisfiable:
-		if call.errorCode != apierror.NoSuchBucket.Name {
-			bucket = call.bucket
+		if response.Summary.ErrorCode != apierror.NoSuchBucket.Name {
+			bucket = request.Bucket
 		}
 	default:
 		if status < http.StatusBadRequest {
-			bucket = call.bucket
+			bucket = request.Bucket
 		}
 	}
 	// The name is a substring of the request line, which the caller would otherwise keep in memory.
-	return call.caller.Customer, strings.Clone(bucket)
+	return request.Caller.GetKey().Customer, strings.Clone(bucket)
 }
 
 // getRecordedStatus returns the status for the access log and the metrics.
 func (call *call) getRecordedStatus() int {
-	if call.isAbandoned {
+	if call.response.Summary.IsAbandoned {
 		return StatusClientDisconnected
 	}
-	return cmp.Or(call.response.status, http.StatusOK)
+	return cmp.Or(call.response.GetStatus(), http.StatusOK)
 }

@@ -2,12 +2,15 @@ package s3
 
 import (
 	"context"
-	"sync"
+	"net/http"
+	"strings"
 	"time"
 
 	"restripe/internal/base/budget"
 	"restripe/internal/base/clock"
 	"restripe/internal/base/timing"
+	"restripe/internal/gateway/s3/apierror"
+	"restripe/internal/gateway/s3/httpconn"
 )
 
 const (
@@ -21,51 +24,56 @@ var errQueueTimeout = budget.ErrQueueFull.Errorf("the request has waited %s for 
 
 // waitInQueue is AdmitRequest that also ends after maxQueueTime, or if the client disconnects.
 func (call *call) waitInQueue(queue *budget.RequestQueue) (release func(), err error) {
-	if release := queue.TryAdmitRequest(call.ctx); release != nil {
+	request := call.request
+	if release := queue.TryAdmitRequest(request.Context); release != nil {
 		return release, nil
 	}
 	defer call.trace.StartWait(timing.QueuePhase).Finish()
-	ctx, cancel := context.WithCancelCause(call.ctx)
+	ctx, cancel := context.WithCancelCause(request.Context)
 	defer cancel(nil)
 	defer clock.AfterRunningFor(maxQueueTime, func() { cancel(errQueueTimeout) })()
-	defer call.watchForDisconnect(func() { cancel(errClientDisconnected) })()
+	defer request.Body.WatchForDisconnect(func() { cancel(httpconn.ErrClientDisconnected) })()
 	return queue.AdmitRequest(ctx)
-}
-
-// watchForDisconnect covers a request with an unread body, whose connection net/http does not watch. The caller must not
-// read the body until stop has returned.
-func (call *call) watchForDisconnect(onDisconnect func()) (stop func()) {
-	raw := call.socket.getRawConnection()
-	if raw == nil || call.body.err != nil {
-		return func() {}
-	}
-	// The errors of both deadlines mean a closed connection, which the next read reports.
-	_ = call.body.controller.SetReadDeadline(time.Time{})
-	var watching sync.WaitGroup
-	watching.Go(func() {
-		// The runtime polls again after each new event of the socket, until the read deadline.
-		if raw.Read(pollDisconnect) == nil {
-			onDisconnect()
-		}
-	})
-	return func() {
-		_ = call.body.controller.SetReadDeadline(time.Unix(1, 0))
-		watching.Wait()
-		call.body.extendDeadline()
-	}
 }
 
 // releaseSlotIfStalled frees the slot of a request that is found waiting for its body, so that slow clients do not limit the
 // admission of others. A saturated gateway keeps the slot, because it must not admit requests faster.
 func (call *call) releaseSlotIfStalled(queue *budget.RequestQueue, release func()) (stop func()) {
-	if call.body.err != nil {
+	request := call.request
+	if request.Body.GetError() != nil {
 		return func() {}
 	}
-	return clock.StartRepeating(call.ctx, stallCheckInterval, func(context.Context) (more bool) {
-		if !call.body.isReading.Load() || queue.IsSaturated() {
+	return clock.StartRepeating(request.Context, stallCheckInterval, func(context.Context) (more bool) {
+		if !request.Body.IsBlocked() || queue.IsSaturated() {
 			return true
 		}
 		release()
 		return false
 	})
+}
+
+func (handler *handler) selectQueue(call *call) *budget.RequestQueue {
+	switch {
+	case call.route.isListing():
+		return handler.listingQueue
+	case isWriteMethod(call.request.HTTP.Method):
+		return handler.writeQueue
+	}
+	return handler.readQueue
+}
+
+// checkFieldCount bounds the memory of a request, which depends more on the number of its fields than on their size.
+func (call *call) checkFieldCount() error {
+	request := call.request
+	fieldCount := strings.Count(request.HTTP.URL.RawQuery, "&") + len(request.HTTP.Trailer)
+	for _, values := range request.HTTP.Header {
+		fieldCount += len(values)
+	}
+	if fieldCount <= maxRequestFieldCount {
+		call.socket.NoteParsedHeader(fieldCount)
+		return nil
+	}
+	// net/http keeps the request while it discards the body and closes the connection.
+	request.HTTP.Header, request.HTTP.Trailer = http.Header{}, nil
+	return apierror.RequestHeaderFieldsTooLarge.Errorf("the request has %d header fields and parameters, above the maximum of %d", fieldCount, maxRequestFieldCount)
 }

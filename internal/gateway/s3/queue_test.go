@@ -38,7 +38,7 @@ func newSaturatedFixture(t *testing.T, fillerCount int, start func(*httptest.Ser
 	options.IsBackendSaturated = func() bool { return ctx.Err() == nil }
 	options.Observe = func(Outcome) { saturated.finishedCount.Add(1) }
 	saturated.server.Config = NewServer(saturated.backend, options)
-	s3Handler := saturated.server.Config.Handler.(handler)
+	s3Handler := saturated.server.Config.Handler.(*handler)
 	saturated.server.Config.Handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		saturated.waitingCount.Add(1)
 		s3Handler.ServeHTTP(writer, request)
@@ -139,7 +139,7 @@ func TestCustomerDoesNotWaitBehindAnother(t *testing.T) {
 			options := testOptions
 			options.IsBackendSaturated = func() bool { return true }
 			server := startBudgetedServer(t, options)
-			for server.Handler.(handler).readQueue.TryAdmitRequest(budget.WithTenant(t.Context(), busyCustomer)) != nil {
+			for server.Handler.(*handler).readQueue.TryAdmitRequest(budget.WithTenant(t.Context(), busyCustomer)) != nil {
 			}
 			startedAt := time.Now()
 			head, _ := rawRequest{method: http.MethodGet, target: "/bucket/key", mode: hashedMode}.encodeRequest()
@@ -158,7 +158,7 @@ func TestOnlyListingsWaitBehindListings(t *testing.T) {
 			options := testOptions
 			options.IsBackendSaturated = func() bool { return true }
 			server := startBudgetedServer(t, options)
-			for server.Handler.(handler).listingQueue.TryAdmitRequest(budget.WithTenant(t.Context(), testCustomer)) != nil {
+			for server.Handler.(*handler).listingQueue.TryAdmitRequest(budget.WithTenant(t.Context(), testCustomer)) != nil {
 			}
 			startedAt := time.Now()
 			head, _ := rawRequest{method: http.MethodGet, target: target, mode: hashedMode}.encodeRequest()

@@ -1,8 +1,10 @@
-// Package s3 serves the S3 HTTP API on top of a Backend.
+// Package s3 serves the S3 HTTP API on top of a Backend. It authenticates a request, finds its route, checks the
+// route's rights, queues the request and records its outcome. bucketapi, listapi and objectapi have the operations.
+//
+// No operation runs before its request is authorized, and none ignores input that could change its result.
 package s3
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -14,9 +16,15 @@ import (
 
 	"restripe/internal/base/budget"
 	"restripe/internal/base/timing"
-	"restripe/internal/gateway/s3/apierror"
-	"restripe/internal/gateway/s3/sigv4"
+	"restripe/internal/gateway/s3/auth"
+	"restripe/internal/gateway/s3/bucketapi"
+	"restripe/internal/gateway/s3/exchange"
+	"restripe/internal/gateway/s3/httpconn"
+	"restripe/internal/gateway/s3/listapi"
+	"restripe/internal/gateway/s3/objectapi"
+	"restripe/internal/gateway/s3/postform"
 	"restripe/internal/gateway/s3/sse"
+	"restripe/internal/gateway/s3/xmldoc"
 	"restripe/internal/tablet/routing"
 )
 
@@ -25,16 +33,29 @@ const (
 	// idleTimeout exceeds the 90 seconds of Go's default transport, so that the client closes first and no
 	// request races with the close.
 	idleTimeout = 2 * time.Minute
+
+	maxRequestHeaderSize = 64 << 10
+	// maxRequestFieldCount admits 8 KiB of the shortest user metadata.
+	maxRequestFieldCount = 1000
 )
+
+// Backend is the object store behind the S3 API. Its methods are called concurrently, with validated names.
+// They reach only the buckets of access.GetCustomer(ctx), and fail with access.ErrForeignBucket on any other.
+// The outermost errkind.Kind of a returned error selects the S3 error code.
+type Backend interface {
+	bucketapi.Backend
+	listapi.Backend
+	objectapi.Backend
+}
 
 // Options configure a server.
 type Options struct {
-	Keys KeyStore
+	Keys auth.KeyStore
 	// Vault, if set, serves SSE-S3 and SSE-KMS.
 	Vault sse.Vault
 	// Limiter is required if Keys has a customer with a request rate or a bandwidth.
-	Limiter     RateLimiter
-	GetCapacity CapacityFunc
+	Limiter     auth.RateLimiter
+	GetCapacity objectapi.CapacityFunc
 	// GetTime returns the cluster time, against which signatures and retention dates are checked.
 	GetTime func(context.Context) (time.Time, error)
 	// Domain, in lower case, enables virtual-host addressing as BUCKET.Domain. Path-style addressing always works.
@@ -49,26 +70,30 @@ type Options struct {
 	IsBackendSaturated func() bool
 }
 
-// NewServer returns an HTTP server for the S3 API. The caller supplies a listener from NewListener, and any TLS configuration.
+// NewServer returns an HTTP server for the S3 API. The caller supplies a listener from httpconn.NewListener, and any TLS configuration.
 func NewServer(backend Backend, options Options) *http.Server {
 	// S3 clients expect HTTP/1.1, and HTTP/2 would put their parallel transfers on one TCP connection.
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
 	return &http.Server{
-		Handler: handler{
-			backend: backend, options: options, readMemory: newDocumentMemory(), writeMemory: newDocumentMemory(),
+		Handler: &handler{
+			options:    options,
+			authority:  &auth.Authority{Keys: options.Keys, Limiter: options.Limiter, GetTime: options.GetTime},
+			routes:     newRoutes(backend, options.GetCapacity),
+			postObject: objectapi.NewHandler(backend, options.GetCapacity).PostObject,
+			readMemory: xmldoc.NewMemory(), writeMemory: xmldoc.NewMemory(),
 			readQueue:    budget.NewRequestQueue(options.IsBackendSaturated),
 			listingQueue: budget.NewRequestQueue(options.IsBackendSaturated),
 			writeQueue:   budget.NewRequestQueue(options.IsBackendSaturated),
 		},
-		ConnContext:                  withConnection,
+		ConnContext:                  httpconn.WithConnection,
 		Protocols:                    &protocols,
 		DisableGeneralOptionsHandler: true,
-		ConnState:                    noteConnectionState,
+		ConnState:                    httpconn.NoteConnectionState,
 		ReadHeaderTimeout:            headerTimeout,
 		// These two bound the requests that net/http or an outer handler answers. This handler extends them.
-		ReadTimeout:    progressTimeout,
-		WriteTimeout:   progressTimeout,
+		ReadTimeout:    httpconn.ProgressTimeout,
+		WriteTimeout:   httpconn.ProgressTimeout,
 		IdleTimeout:    idleTimeout,
 		MaxHeaderBytes: maxRequestHeaderSize,
 		ErrorLog:       slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),
@@ -77,140 +102,103 @@ func NewServer(backend Backend, options Options) *http.Server {
 
 // handler does not use http.ServeMux, which would remove "//" and ".." from keys.
 type handler struct {
-	backend Backend
-	options Options
+	options   Options
+	authority *auth.Authority
+	routes    []route
+	// PostObject has no route, because a form has its key and its signature in its body.
+	postObject func(*exchange.Request, *exchange.Response, *postform.Form) error
 	// A read never queues behind uploads or listings.
 	readQueue, listingQueue, writeQueue *budget.RequestQueue
-	readMemory, writeMemory             *documentMemory
+	readMemory, writeMemory             *xmldoc.Memory
 }
 
-func (handler handler) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Request) {
+// call is what the server keeps about one request while it authenticates, queues and records it.
+type call struct {
+	request  *exchange.Request
+	response *exchange.Response
+	socket   httpconn.Socket
+	trace    *timing.Trace
+	// route is the zero value until one has been found.
+	route route
+}
+
+func (handler *handler) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Request) {
 	// net/http omits the interim response for an empty body, and botocore then misparses the next response
 	// on the connection.
 	if httpRequest.ContentLength == 0 && strings.EqualFold(httpRequest.Header.Get("Expect"), "100-continue") {
 		writer.WriteHeader(http.StatusContinue)
 	}
-	removeImpliedCacheControl(httpRequest.Header)
-	socket := getSocket(httpRequest.Context())
-	trace := &timing.Trace{}
-	call := &call{
-		backend: handler.backend, keys: handler.options.Keys, getTime: handler.options.GetTime, request: httpRequest,
-		ctx: timing.WithTrace(httpRequest.Context(), trace), trace: trace,
-		body: newProgressReader(writer, httpRequest, trace), response: newProgressWriter(writer, socket, trace), socket: socket,
-		limiter: handler.options.Limiter, getCapacity: handler.options.GetCapacity,
-		requestID: fmt.Sprintf("%016X", rand.Uint64()),
-	}
-	call.encryption.vault = handler.options.Vault
-	call.encryption.isSecure = isSecureRequest(httpRequest, handler.options.TrustedProxies)
+	httpconn.RemoveImpliedCacheControl(httpRequest.Header)
+	call := handler.newCall(writer, httpRequest)
 	if log := handler.options.AccessLog; log != nil {
 		defer call.logRequest(log, handler.options.TrustedProxies, time.Now())
 	}
 	if observe := handler.options.Observe; observe != nil {
 		defer call.reportOutcome(observe, time.Now())
 	}
-	defer call.response.stopProgressChecks()
-	call.setHeader("x-amz-request-id", call.requestID)
+	defer call.response.StopProgressChecks()
 	if err := handler.admitAndDispatch(call); err != nil {
-		call.writeError(err)
+		call.response.WriteError(err)
 	}
-	call.response.finishResponse()
+	call.response.FinishResponse()
 }
 
-// admitAndDispatch authenticates first, so that an anonymous request takes neither a slot nor a place in a queue.
-func (handler handler) admitAndDispatch(call *call) error {
-	queue, checkAttempt := handler.readQueue, call.recheckExpiry
-	call.memory = handler.readMemory
-	if method := call.request.Method; method != http.MethodGet && method != http.MethodHead {
-		queue, call.memory = handler.writeQueue, handler.writeMemory
-		// Each attempt of a call has a new deadline, so only this check keeps an abandoned request from replacing a later write.
-		checkAttempt = func() error { return cmp.Or(call.recheckExpiry(), call.socket.checkConnected()) }
+func isWriteMethod(method string) bool { return method != http.MethodGet && method != http.MethodHead }
+
+func (handler *handler) newCall(writer http.ResponseWriter, httpRequest *http.Request) *call {
+	memory := handler.readMemory
+	if isWriteMethod(httpRequest.Method) {
+		memory = handler.writeMemory
 	}
+	socket, trace := httpconn.GetSocket(httpRequest.Context()), &timing.Trace{}
+	request := &exchange.Request{
+		HTTP:    httpRequest,
+		ID:      fmt.Sprintf("%016X", rand.Uint64()),
+		Context: timing.WithTrace(httpRequest.Context(), trace),
+		Caller:  handler.authority.NewCaller(),
+		Body:    httpconn.NewBodyReader(writer, httpRequest, trace),
+		Memory:  memory.OpenAccount(),
+	}
+	response := exchange.NewResponse(httpconn.NewResponseWriter(writer, socket, trace), request)
+	return &call{request: request, response: response, socket: socket, trace: trace}
+}
+
+// admitAndDispatch authenticates first, so that an anonymous request takes neither a slot nor a position in a queue.
+func (handler *handler) admitAndDispatch(call *call) error {
+	request := call.request
 	if err := call.checkFieldCount(); err != nil {
 		return err
 	}
-	runOperation, err := call.authenticateRequest(handler.options.Domain)
-	if err != nil {
+	if err := handler.authenticateRequest(call); err != nil {
 		return err
 	}
-	if err := call.waitForRequestRate(); err != nil {
+	if err := handler.admitRoute(call); err != nil {
 		return err
 	}
-	if call.isListing {
-		queue = handler.listingQueue
+	if err := request.Caller.WaitForRequestRate(request.Context); err != nil {
+		return err
 	}
-	call.ctx = routing.WithAttemptCheck(call.ctx, checkAttempt)
+	request.Context = routing.WithAttemptCheck(request.Context, call.checkAttempt)
+	queue := handler.selectQueue(call)
 	releaseSlot, err := call.waitInQueue(queue)
 	if err != nil {
 		return err
 	}
 	defer releaseSlot()
 	defer call.releaseSlotIfStalled(queue, releaseSlot)()
-	defer call.releaseDecodedMemory()
-	// From there on the client sets the pace.
-	call.response.onFirstWrite = releaseSlot
-	return runOperation()
+	defer request.Memory.ReleaseDecodedMemory()
+	// From there on the client determines the transfer rate.
+	call.response.SetFirstWriteCallback(releaseSlot)
+	return call.route.handle(request, call.response)
 }
 
-// checkFieldCount bounds the memory of a request, which depends more on the number of its fields than on their size.
-func (call *call) checkFieldCount() error {
-	fieldCount := strings.Count(call.request.URL.RawQuery, "&") + len(call.request.Trailer)
-	for _, values := range call.request.Header {
-		fieldCount += len(values)
+// checkAttempt precedes each attempt of a call to a tablet.
+func (call *call) checkAttempt() error {
+	httpRequest := call.request.HTTP
+	err := call.request.Caller.RecheckExpiry(httpRequest.Context())
+	if err == nil && isWriteMethod(httpRequest.Method) {
+		// Each attempt has a new deadline, so only this check keeps an abandoned request from replacing a later write.
+		return call.socket.CheckConnected()
 	}
-	if fieldCount <= maxRequestFieldCount {
-		call.socket.budgeted.noteParsedHeader(fieldCount)
-		return nil
-	}
-	// net/http keeps the request while it discards the body and closes the connection.
-	call.request.Header, call.request.Trailer = http.Header{}, nil
-	return apierror.RequestHeaderFieldsTooLarge.Errorf("the request has %d header fields and parameters, above the maximum of %d", fieldCount, maxRequestFieldCount)
-}
-
-// authenticateRequest checks the signature and the rights of the caller, and returns the operation.
-func (call *call) authenticateRequest(domain string) (runOperation func() error, err error) {
-	if err := call.updateTime(); err != nil {
-		return nil, err
-	}
-	if boundary := call.getFormBoundary(); boundary != "" {
-		form, err := call.authorizeForm(domain, boundary)
-		return func() error { return call.postObject(form) }, err
-	}
-	if call.query, err = parseQuery(call.request.URL.RawQuery); err != nil {
-		return nil, err
-	}
-	if call.signature, err = call.verifySignature(domain); err != nil {
-		return nil, err
-	}
-	call.isExpiredAt, call.header = call.signature.ExpiresAt.Before, mergeQueryHeaders(call.request.Header, call.query)
-	scope, err := call.parseAddress(domain)
-	if err != nil {
-		return nil, err
-	}
-	route, err := findRoute(call.request.Method, scope, call.query, call.header)
-	if err != nil {
-		return nil, err
-	}
-	call.subresource, call.isListing = route.subresource, route.isListing()
-	return func() error { return route.handle(call) }, call.admitRoute(route)
-}
-
-func (call *call) verifySignature(domain string) (*sigv4.Signature, error) {
-	if sigv4.IsVersion2(call.request.Header, call.query) {
-		hostBucket, _ := findHostBucket(call.request.Host, domain)
-		return sigv4.VerifyVersion2(call.request, call.query, hostBucket, call, call.now)
-	}
-	return sigv4.VerifyRequest(call.request, call.query, call, call.now)
-}
-
-// admitRoute checks the rights of the caller, and that the route implements every restricted header that it cannot ignore.
-// The signature must have been verified.
-func (call *call) admitRoute(route *route) error {
-	call.socket.budgeted.noteAuthentication()
-	if !call.socket.budgeted.acquirePersistence() {
-		call.setHeader("Connection", "close")
-	}
-	call.removeIgnoredInput(route)
-	return cmp.Or(call.authorizeRoute(route), call.checkExpectedOwner(expectedOwnerHeader),
-		route.checkHeaders(call.header),
-		call.encryption.parseHeaders(route, call.header))
+	return err
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/signer"
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/gateway/s3/exchange"
 	"restripe/internal/gateway/s3/sigv4"
 )
 
@@ -77,8 +78,8 @@ func TestVersion2URLAllowsOnlyWhatWasSigned(t *testing.T) {
 		"method":              func(request *http.Request) { request.Method = http.MethodDelete },
 		"key":                 func(request *http.Request) { request.URL.Path += "2" },
 		"bucket in the host":  func(request *http.Request) { request.Host = "other." + testDomain },
-		"header":              func(request *http.Request) { request.Header.Set(copySourceHeader, "bucket/other") },
-		"header in the query": addParameter(copySourceHeader + "=" + url.QueryEscape("bucket/other")),
+		"header":              func(request *http.Request) { request.Header.Set(exchange.CopySourceHeader, "bucket/other") },
+		"header in the query": addParameter(exchange.CopySourceHeader + "=" + url.QueryEscape("bucket/other")),
 		"content type":        addParameter("content-type=text%2Fhtml"),
 		"subresource":         addParameter("retention"),
 		"expiry": func(request *http.Request) {
@@ -129,7 +130,7 @@ func TestVersion2URLCannotLoseItsVersion(t *testing.T) {
 
 func TestVersion2SignsEverySubresource(t *testing.T) {
 	require.True(t, slices.IsSorted(sigv4.SignedSubresources))
-	for _, route := range routes {
+	for _, route := range newRoutes(nil, nil) {
 		if route.subresource != "" && route.subresource != "list-type" {
 			require.Contains(t, sigv4.SignedSubresources, route.subresource)
 		}

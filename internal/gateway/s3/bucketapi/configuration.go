@@ -1,0 +1,68 @@
+package bucketapi
+
+import (
+	"encoding/xml"
+
+	"restripe/internal/gateway/s3/apierror"
+	"restripe/internal/gateway/s3/exchange"
+	"restripe/internal/metadata"
+)
+
+func (handler Handler) changeConfiguration(request *exchange.Request, field metadata.ConfigurationField, values metadata.Configuration) error {
+	return handler.backend.ChangeConfiguration(request.Context, request.Bucket, metadata.ConfigurationChange{Field: field, Values: values})
+}
+
+// GetBucketVersioning serves the S3 operation of that name.
+func (handler Handler) GetBucketVersioning(request *exchange.Request, response *exchange.Response) error {
+	configuration, err := handler.backend.GetConfiguration(request.Context, request.Bucket)
+	if err != nil {
+		return err
+	}
+	return response.WriteResult("VersioningConfiguration", struct {
+		Status metadata.Versioning `xml:",omitempty"`
+	}{configuration.Versioning})
+}
+
+// PutBucketVersioning serves the S3 operation of that name.
+func (handler Handler) PutBucketVersioning(request *exchange.Request, _ *exchange.Response) error {
+	var input struct {
+		XMLName   xml.Name `xml:"VersioningConfiguration"`
+		Status    metadata.Versioning
+		MfaDelete string
+	}
+	switch err := request.DecodeBody(&input); {
+	case err != nil:
+		return err
+	case input.MfaDelete != "" && input.MfaDelete != "Disabled":
+		return apierror.NotImplemented.Errorf("MfaDelete %q is not implemented", input.MfaDelete)
+	case input.Status != metadata.VersioningEnabled && input.Status != metadata.VersioningSuspended:
+		return apierror.MalformedXML.Errorf("Status %q is neither %s nor %s", input.Status, metadata.VersioningEnabled, metadata.VersioningSuspended)
+	}
+	return handler.changeConfiguration(request, metadata.VersioningField, metadata.Configuration{Versioning: input.Status})
+}
+
+// GetBucketTagging serves the S3 operation of that name.
+func (handler Handler) GetBucketTagging(request *exchange.Request, response *exchange.Response) error {
+	configuration, err := handler.backend.GetConfiguration(request.Context, request.Bucket)
+	if err != nil {
+		return err
+	}
+	if len(configuration.Tags) == 0 {
+		return apierror.NoSuchTagSet.Errorf("bucket %q has no tags", request.Bucket)
+	}
+	return response.WriteTags(configuration.Tags)
+}
+
+// PutBucketTagging serves the S3 operation of that name.
+func (handler Handler) PutBucketTagging(request *exchange.Request, response *exchange.Response) error {
+	tags, err := request.ReadTags(exchange.MaxBucketTagCount)
+	if err != nil {
+		return err
+	}
+	return response.WriteNoContent(handler.changeConfiguration(request, metadata.TagsField, metadata.Configuration{Tags: tags}))
+}
+
+// DeleteBucketTagging serves the S3 operation of that name.
+func (handler Handler) DeleteBucketTagging(request *exchange.Request, response *exchange.Response) error {
+	return response.WriteNoContent(handler.changeConfiguration(request, metadata.TagsField, metadata.Configuration{}))
+}

@@ -1,0 +1,25 @@
+// Package bucketapi serves the S3 operations on a bucket and its configurations.
+//
+// The server has checked the rights of the operation's route. A handler checks those that depend on the request's body.
+package bucketapi
+
+import (
+	"context"
+
+	"restripe/internal/metadata"
+)
+
+// Backend stores buckets and their configurations.
+type Backend interface {
+	CreateBucket(ctx context.Context, name string, configuration metadata.Configuration) error
+	HeadBucket(ctx context.Context, name string) error
+	DeleteBucket(ctx context.Context, name string) error
+	GetConfiguration(ctx context.Context, bucket string) (metadata.Configuration, error)
+	ChangeConfiguration(ctx context.Context, bucket string, change metadata.ConfigurationChange) error
+}
+
+// Handler serves the operations on a bucket.
+type Handler struct{ backend Backend }
+
+// NewHandler returns a handler on backend.
+func NewHandler(backend Backend) Handler { return Handler{backend} }

@@ -1,0 +1,83 @@
+package bucketapi
+
+import (
+	"encoding/xml"
+
+	"restripe/internal/cluster/access"
+	"restripe/internal/gateway/s3/apierror"
+	"restripe/internal/gateway/s3/exchange"
+	"restripe/internal/metadata"
+)
+
+const (
+	lockEnabled      = "Enabled"
+	maxRetentionDays = 365 * exchange.MaxRetentionYears
+)
+
+type defaultRetention struct {
+	Mode        metadata.RetentionMode
+	Days, Years *int
+}
+
+type lockRule struct{ DefaultRetention defaultRetention }
+
+type lockDocument struct {
+	XMLName           xml.Name `xml:"ObjectLockConfiguration"`
+	ObjectLockEnabled string
+	Rule              *lockRule
+}
+
+func (document lockDocument) parseLock() (metadata.ObjectLock, error) {
+	lock := metadata.ObjectLock{IsEnabled: true}
+	if document.ObjectLockEnabled != lockEnabled {
+		return lock, apierror.MalformedXML.Errorf("ObjectLockEnabled is %q, but the only valid value is %s", document.ObjectLockEnabled, lockEnabled)
+	} else if document.Rule == nil {
+		return lock, nil
+	}
+	retention := document.Rule.DefaultRetention
+	switch lock.DefaultMode = retention.Mode; {
+	case (retention.Days == nil) == (retention.Years == nil):
+		return lock, apierror.MalformedXML.Errorf("DefaultRetention needs exactly one of Days and Years")
+	case retention.Days != nil && *retention.Days > 0 && *retention.Days <= maxRetentionDays:
+		lock.DefaultDays = *retention.Days
+	case retention.Years != nil && *retention.Years > 0 && *retention.Years <= exchange.MaxRetentionYears:
+		lock.DefaultYears = *retention.Years
+	default:
+		return lock, apierror.InvalidRetentionPeriod.Errorf("DefaultRetention needs 1 to %d Days or 1 to %d Years", maxRetentionDays, exchange.MaxRetentionYears)
+	}
+	return lock, exchange.ValidateRetentionMode(retention.Mode, apierror.MalformedXML)
+}
+
+// PutObjectLockConfiguration serves the S3 operation of that name.
+func (handler Handler) PutObjectLockConfiguration(request *exchange.Request, _ *exchange.Response) error {
+	var input lockDocument
+	if err := request.DecodeBody(&input); err != nil {
+		return err
+	}
+	lock, err := input.parseLock()
+	if err == nil && input.Rule != nil {
+		err = request.RequireRight(access.SetRetention)
+	}
+	if err != nil {
+		return err
+	}
+	return handler.changeConfiguration(request, metadata.ObjectLockField, metadata.Configuration{ObjectLock: lock})
+}
+
+// GetObjectLockConfiguration serves the S3 operation of that name.
+func (handler Handler) GetObjectLockConfiguration(request *exchange.Request, response *exchange.Response) error {
+	configuration, err := handler.backend.GetConfiguration(request.Context, request.Bucket)
+	if err != nil {
+		return err
+	}
+	result := lockDocument{ObjectLockEnabled: lockEnabled}
+	switch lock := configuration.ObjectLock; {
+	case !lock.IsEnabled:
+		return apierror.ObjectLockConfigurationNotFound.Errorf("bucket %q has no Object Lock configuration", request.Bucket)
+	case lock.DefaultDays > 0:
+		result.Rule = &lockRule{defaultRetention{Mode: lock.DefaultMode, Days: &lock.DefaultDays}}
+	case lock.DefaultYears > 0:
+		result.Rule = &lockRule{defaultRetention{Mode: lock.DefaultMode, Years: &lock.DefaultYears}}
+	}
+	return response.WriteResult("ObjectLockConfiguration", result)
+}

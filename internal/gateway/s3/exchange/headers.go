@@ -1,0 +1,49 @@
+package exchange
+
+// The names of the headers that S3 defines, in lower case.
+const (
+	ACLHeader               = "x-amz-acl"
+	AmzPrefix               = "x-amz-"
+	AttributeNamesHeader    = "x-amz-object-attributes"
+	BucketLockHeader        = "x-amz-bucket-object-lock-enabled"
+	BypassHeader            = "x-amz-bypass-governance-retention"
+	ChecksumAlgorithmHeader = "x-amz-checksum-algorithm"
+	ChecksumTypeHeader      = "x-amz-checksum-type"
+	CopyConditionPrefix     = CopySourceHeader + "-"
+	CopyRangeHeader         = "x-amz-copy-source-range"
+	CopySourceHeader        = "x-amz-copy-source"
+	DeleteMarkerHeader      = "x-amz-delete-marker"
+	ExpectedOwnerHeader     = "x-amz-expected-bucket-owner"
+	LegalHoldHeader         = "x-amz-object-lock-legal-hold"
+	LockModeHeader          = "x-amz-object-lock-mode"
+	MatchModifiedHeader     = "x-amz-if-match-last-modified-time"
+	MatchSizeHeader         = "x-amz-if-match-size"
+	MaxPartsHeader          = "x-amz-max-parts"
+	MetadataDirectiveHeader = "x-amz-metadata-directive"
+	ObjectSizeHeader        = "x-amz-mp-object-size"
+	OwnershipHeader         = "x-amz-object-ownership"
+	PartMarkerHeader        = "x-amz-part-number-marker"
+	RetainUntilHeader       = "x-amz-object-lock-retain-until-date"
+	SourceOwnerHeader       = "x-amz-source-expected-bucket-owner"
+	StorageClassHeader      = "x-amz-storage-class"
+	TaggingDirectiveHeader  = "x-amz-tagging-directive"
+	TaggingHeader           = "x-amz-tagging"
+	UserMetadataPrefix      = "x-amz-meta-"
+	versionIDHeader         = "x-amz-version-id"
+)
+
+// With these headers, PutObject, CompleteMultipartUpload and DeleteObject add a version that comes from another store.
+const (
+	OriginVersionHeader = "x-amz-restripe-version-id"
+	// OriginTimeHeader is in RFC 3339.
+	OriginTimeHeader = "x-amz-restripe-last-modified"
+	OriginETagHeader = "x-amz-restripe-etag"
+	// OriginPreviousHeader has the key's latest version as ID@UNIX_SECONDS. It is absent for a key without versions.
+	OriginPreviousHeader = "x-amz-restripe-previous"
+)
+
+// OriginHeaders lists those four.
+var OriginHeaders = []string{OriginVersionHeader, OriginTimeHeader, OriginETagHeader, OriginPreviousHeader}
+
+// DefaultContentType is that of an object that was stored without one.
+const DefaultContentType = "binary/octet-stream"

@@ -1,0 +1,306 @@
+package objectapi
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"math"
+	"strings"
+	"sync"
+
+	"restripe/internal/base/datakey"
+	"restripe/internal/cluster/access"
+	"restripe/internal/gateway/object"
+	"restripe/internal/gateway/s3/apierror"
+	"restripe/internal/gateway/s3/auth"
+	"restripe/internal/gateway/s3/exchange"
+	"restripe/internal/gateway/s3/xmldoc"
+	"restripe/internal/metadata"
+)
+
+// resolveCopySource returns the read of a source that the caller may read. Its Check applies the conditions and limits.
+func resolveCopySource(request *exchange.Request) (object.GetRequest, error) {
+	source, err := exchange.ParseCopySource(request.Header.Get(exchange.CopySourceHeader))
+	if err != nil {
+		return source, err
+	}
+	if request.HTTP.ContentLength > 0 {
+		return source, apierror.InvalidRequest.Errorf("a request with %s cannot have a body", exchange.CopySourceHeader)
+	}
+	if err := validateCopyConditions(request); err != nil {
+		return source, err
+	}
+	if text := request.FindHeader(exchange.CopyRangeHeader); text != nil {
+		if source.Range = parseRange(*text); source.Range == nil || source.Range.IsSuffix || source.Range.Last == math.MaxInt64 {
+			return source, apierror.InvalidArgument.Errorf("%s %q does not have the form bytes=FIRST-LAST", exchange.CopyRangeHeader, *text)
+		}
+	}
+	source.Check = func(version metadata.Object) error { return checkCopySource(request, version, source.Range) }
+	addKeyChecks(request, &source, request.SourceEncryption)
+	return source, cmp.Or(request.CheckExpectedOwner(exchange.SourceOwnerHeader), request.RequireRightOn(auth.NewObjectTarget(source.Bucket, source.Key), access.Read))
+}
+
+func checkCopySource(request *exchange.Request, version metadata.Object, byteRange *metadata.ByteRange) error {
+	if err := checkReadConditions(request.Header, exchange.CopyConditionPrefix, version); err != nil {
+		return apierror.PreconditionFailed.Errorf("%v", err)
+	}
+	if byteRange != nil && byteRange.Last >= version.Size {
+		return apierror.InvalidRange.Errorf("%s ends at byte %d, but the source has %d bytes", exchange.CopyRangeHeader, byteRange.Last, version.Size)
+	}
+	if _, length, _ := byteRange.ResolveRange(version.Size); length > exchange.MaxPayloadSize {
+		return apierror.InvalidRequest.Errorf("the source has %d bytes, above the maximum of %d per request; copy ranges of it with UploadPartCopy",
+			length, int64(exchange.MaxPayloadSize))
+	}
+	return nil
+}
+
+// noteCopySource takes the result of a lookup of source. It sets the source's ID in the response, or returns the error of the copy.
+func noteCopySource(response *exchange.Response, source object.GetRequest, version metadata.Object, err error) error {
+	if errors.Is(err, metadata.ErrDeleteMarker) {
+		return apierror.InvalidRequest.Errorf("%v", err)
+	}
+	if id := cmp.Or(version.VersionID, source.VersionID); err == nil && id != "" {
+		response.SetHeader("x-amz-copy-source-version-id", string(id))
+	}
+	return err
+}
+
+// streamCopy passes the source version and its bytes to write, while it keeps the client's connection active.
+// prepareHeaders is that of StartKeepAlive.
+func streamCopy(backend Backend, request *exchange.Request, response *exchange.Response, source object.GetRequest, prepareHeaders func(context.Context) bool, write func(metadata.Object, object.Body) error) error {
+	download, err := backend.GetObject(request.Context, source)
+	var version metadata.Object
+	if err == nil {
+		defer download.Body.Close()
+		version = download.Object
+	}
+	if err := noteCopySource(response, source, version, err); err != nil {
+		return err
+	}
+	defer response.StartKeepAlive(prepareHeaders)()
+	return download.StreamBody(func(body object.Body) error { return write(version, body) })
+}
+
+// parseDirective reports whether the header selects the values in the request instead of those of the source.
+func parseDirective(request *exchange.Request, name string) (isReplaced bool, err error) {
+	switch value := request.Header.Get(name); strings.ToUpper(value) {
+	case "", "COPY":
+		return false, nil
+	case "REPLACE":
+		return true, nil
+	default:
+		return false, apierror.InvalidArgument.Errorf("%s %q is neither COPY nor REPLACE", name, value)
+	}
+}
+
+// objectCopy is a CopyObject request.
+type objectCopy struct {
+	source object.GetRequest
+	// target has no Body, and has the attributes in the request.
+	target                         object.PutRequest
+	replacesMetadata, replacesTags bool
+	checksumAlgorithm              string
+	// encryption is that of the request, the bucket or the cluster.
+	encryption datakey.Policy
+}
+
+func parseObjectCopy(backend Backend, request *exchange.Request) (operation objectCopy, err error) {
+	operation.checksumAlgorithm = getChecksumAlgorithm(request.Header)
+	if operation.source, err = resolveCopySource(request); err != nil {
+		return operation, err
+	}
+	if operation.target, err = parsePutRequest(request); err != nil {
+		return operation, err
+	}
+	if operation.replacesMetadata, err = parseDirective(request, exchange.MetadataDirectiveHeader); err != nil {
+		return operation, err
+	}
+	if operation.replacesTags, err = parseDirective(request, exchange.TaggingDirectiveHeader); err != nil {
+		return operation, err
+	}
+	if operation.hasSameKey() {
+		operation.target.Condition.IfSourceUnmodifiedSince = getUnmodifiedSince(request.Header, exchange.CopyConditionPrefix)
+	}
+	if operation.encryption, operation.target.Condition.IfDefaultEncryption, err = selectEncryption(backend, request); err != nil {
+		return operation, err
+	}
+	changesEncryption := operation.encryption.Mode != datakey.Unencrypted || request.SourceEncryption.IsExplicit()
+	changesAttributes := operation.replacesMetadata || request.Header.Get(exchange.StorageClassHeader) != ""
+	if operation.isOntoItself() && !changesAttributes && !changesEncryption && operation.checksumAlgorithm == "" {
+		return operation, apierror.InvalidRequest.Errorf(
+			"a copy of an object onto itself must change its metadata, checksum, encryption or storage class")
+	}
+	return operation, nil
+}
+
+func (request objectCopy) hasSameKey() bool {
+	return request.source.Bucket == request.target.Bucket && request.source.Key == request.target.Key
+}
+
+// isOntoItself reports whether the request selects the current version of the target as its source.
+func (request objectCopy) isOntoItself() bool {
+	return request.hasSameKey() && request.source.VersionID == ""
+}
+
+// selectEncryption keeps the managed encryption of a key that is copied onto itself, unless another is selected.
+// Clients make such copies to change metadata.
+func (request objectCopy) selectEncryption(source metadata.Object) datakey.Policy {
+	if current := source.Encryption.GetPolicy(); request.hasSameKey() && current.Mode != datakey.ModeCustomer {
+		return cmp.Or(request.encryption, current)
+	}
+	return request.encryption
+}
+
+// errNeedsNewContent means that a copy onto itself cannot keep the stored bytes.
+var errNeedsNewContent = errors.New("the copy needs content of its own")
+
+// buildWrite returns the write of a copy of version, without a body. The copy never inherits a retention period or legal hold.
+func (request objectCopy) buildWrite(version metadata.Object) object.PutRequest {
+	write := request.target
+	if !request.replacesMetadata {
+		write.Attributes.Headers = version.Attributes.Headers
+	}
+	if !request.replacesTags {
+		write.Attributes.Tags = version.Attributes.Tags
+	}
+	if request.hasSameKey() {
+		// Otherwise the copy could undo a write, deletion or change of tags that is acknowledged while it runs. A version ID
+		// does not rule that out: a write can replace the null version, and any version can be removed.
+		write.Condition.IfContent, write.Condition.SourceVersion = version.Content, request.source.VersionID
+		write.Inherited = metadata.InheritedAttributes{Headers: !request.replacesMetadata, Tags: !request.replacesTags}
+	}
+	return write
+}
+
+func storeCopy(backend Backend, request *exchange.Request, response *exchange.Response, operation objectCopy) (version metadata.Object, err error) {
+	announcement := &versionAnnouncement{backend: backend, request: request, response: response}
+	if operation.hasSameKey() {
+		version, err = replaceAttributes(backend, request, response, operation, announcement)
+		if !errors.Is(err, metadata.ErrHasHistory) && !errors.Is(err, errNeedsNewContent) {
+			return version, err
+		}
+	}
+	err = streamCopy(backend, request, response, operation.source, announcement.announceID, func(source metadata.Object, body object.Body) (err error) {
+		body.DataKey, err = request.Encryption.CreateKey(request.Context, operation.selectEncryption(source))
+		if err != nil {
+			return err
+		}
+		write := operation.buildWrite(source)
+		write.Body, write.BeginCommit = body.AddChecksum(cmp.Or(operation.checksumAlgorithm, source.Checksum.Algorithm)), announcement.beginCommit
+		version, err = putWithinQuota(backend, request, write)
+		return err
+	})
+	return version, err
+}
+
+// replaceAttributes copies an object onto itself without moving its data, as rclone does to record a modification time.
+// It reads the data only to compute a checksum. In a versioned bucket it fails with metadata.ErrHasHistory.
+func replaceAttributes(backend Backend, request *exchange.Request, response *exchange.Response, operation objectCopy, announcement *versionAnnouncement) (version metadata.Object, err error) {
+	source, err := backend.HeadObject(request.Context, request.Bucket, request.Key, operation.source.VersionID)
+	if err := noteCopySource(response, operation.source, source, err); err != nil {
+		return source, err
+	}
+	if source.VersionID != "" {
+		return source, metadata.ErrHasHistory
+	}
+	keepsPolicy := operation.selectEncryption(source) == source.Encryption.GetPolicy()
+	if !keepsPolicy || request.Encryption.CheckCustomerKey(source.Encryption) != nil {
+		return source, errNeedsNewContent
+	}
+	// The write must not apply to a later content, whose encryption may differ.
+	content := source.Content
+	if operation.checksumAlgorithm == "" {
+		if err := operation.source.Check(source); err != nil {
+			return source, err
+		}
+		return backend.ReplaceAttributes(request.Context, operation.buildWrite(source))
+	}
+	err = streamCopy(backend, request, response, operation.source, announcement.announceID, func(source metadata.Object, body object.Body) (err error) {
+		write := operation.buildWrite(source)
+		write.Condition.IfContent = content
+		write.Body = body.AddChecksum(operation.checksumAlgorithm)
+		if _, err = io.Copy(io.Discard, write.Body.Reader); err == nil {
+			version, err = backend.ReplaceAttributes(request.Context, write)
+		}
+		return err
+	})
+	return version, err
+}
+
+type copyResult struct {
+	ETag         xmldoc.Text
+	LastModified string
+	checksumFields
+}
+
+// CopyObject serves the S3 operation of that name.
+func (handler Handler) CopyObject(request *exchange.Request, response *exchange.Response) error {
+	operation, err := parseObjectCopy(handler.backend, request)
+	if err != nil {
+		return err
+	}
+	version, err := storeCopy(handler.backend, request, response, operation)
+	if err != nil {
+		return err
+	}
+	setVersionHeaders(response, version)
+	setEncryptionHeaders(request, response, version.Encryption)
+	return response.WriteResult("CopyObjectResult", copyResult{exchange.FormatETagElement(version.ETag), xmldoc.FormatTimestamp(version.ModifiedAt), newChecksumFields(version.Checksum)})
+}
+
+// UploadPartCopy serves the S3 operation of that name.
+func (handler UploadHandler) UploadPartCopy(request *exchange.Request, response *exchange.Response) error {
+	source, err := resolveCopySource(request)
+	if err != nil {
+		return err
+	}
+	target, err := fetchPartTarget(handler.backend, request, response)
+	if err != nil {
+		return err
+	}
+	var part metadata.Part
+	if err := streamCopy(handler.backend, request, response, source, nil, func(_ metadata.Object, body object.Body) (err error) {
+		body.DataKey = target.dataKey
+		part, err = uploadWithinQuota(handler.backend, request, target, body.AddChecksum(target.checksumAlgorithm))
+		return err
+	}); err != nil {
+		return err
+	}
+	return response.WriteResult("CopyPartResult",
+		copyResult{exchange.FormatETagElement(part.ETag), xmldoc.FormatTimestamp(part.ModifiedAt), checksumFields{Checksum: newChecksumElement(part.Checksum)}})
+}
+
+// versionAnnouncement fixes the version ID of a long copy before its response starts, because the ID is a header.
+// Either the ID is announced first, and the commit uses it, or the commit begins first, and the response waits for its result.
+type versionAnnouncement struct {
+	backend  Backend
+	request  *exchange.Request
+	response *exchange.Response
+
+	mutex        sync.Mutex
+	isCommitting bool
+	// id is nil until it has been announced.
+	id *metadata.VersionID
+}
+
+// announceID reports whether the response has its version ID, and may start.
+func (announcement *versionAnnouncement) announceID(ctx context.Context) bool {
+	id, err := announcement.backend.ProposeVersionID(ctx, announcement.request.Bucket, announcement.request.Key)
+	announcement.mutex.Lock()
+	defer announcement.mutex.Unlock()
+	if err != nil || announcement.isCommitting {
+		return false
+	}
+	announcement.id = &id
+	announcement.response.SetVersionID(id)
+	return true
+}
+
+// beginCommit implements object.PutRequest.BeginCommit.
+func (announcement *versionAnnouncement) beginCommit() *metadata.VersionID {
+	announcement.mutex.Lock()
+	defer announcement.mutex.Unlock()
+	announcement.isCommitting = true
+	return announcement.id
+}

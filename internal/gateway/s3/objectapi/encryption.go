@@ -1,0 +1,63 @@
+package objectapi
+
+import (
+	"errors"
+
+	"restripe/internal/base/datakey"
+	"restripe/internal/gateway/object"
+	"restripe/internal/gateway/s3/exchange"
+	"restripe/internal/gateway/s3/sse"
+	"restripe/internal/metadata"
+)
+
+// selectEncryption returns the policy of a new object, and the bucket's default if the policy depends on that.
+func selectEncryption(backend Backend, request *exchange.Request) (policy datakey.Policy, bucketDefault *datakey.Policy, err error) {
+	headers := request.Encryption
+	if headers.IsExplicit() {
+		return headers.ResolvePolicy(datakey.Policy{}), nil, nil
+	}
+	configured, err := backend.GetDefaultEncryption(request.Context, request.Bucket)
+	return headers.ResolvePolicy(configured), &configured, err
+}
+
+// createDataKey is selectEncryption with a new key, which is nil for an unencrypted object.
+func createDataKey(backend Backend, request *exchange.Request) (key *datakey.Key, bucketDefault *datakey.Policy, err error) {
+	policy, bucketDefault, err := selectEncryption(backend, request)
+	if err == nil {
+		key, err = request.Encryption.CreateKey(request.Context, policy)
+	}
+	return key, bucketDefault, err
+}
+
+// addKeyChecks makes read verify and use the keys that headers allow.
+func addKeyChecks(request *exchange.Request, read *object.GetRequest, headers sse.Request) {
+	check := read.Check
+	read.Check = func(version metadata.Object) error {
+		if err := headers.CheckCustomerKey(version.Encryption); err != nil {
+			return err
+		}
+		return check(version)
+	}
+	read.OpenKey = func(envelope *datakey.Envelope) (*datakey.Key, error) {
+		return headers.OpenKey(request.Context, envelope)
+	}
+}
+
+func setEncryptionHeaders(request *exchange.Request, response *exchange.Response, envelope *datakey.Envelope) {
+	request.Encryption.SetResponseHeaders(response.Header(), envelope)
+}
+
+// checkCompletionKey verifies a customer-provided key if the request has one. The completion itself needs none.
+func checkCompletionKey(backend Backend, request *exchange.Request, address object.UploadAddress) error {
+	if !request.Encryption.IsExplicit() {
+		return nil
+	}
+	upload, err := backend.GetUpload(request.Context, address)
+	if errors.Is(err, metadata.ErrNoSuchUpload) {
+		// The request may repeat a completion.
+		return nil
+	} else if err == nil {
+		_, err = request.Encryption.OpenUploadKey(request.Context, upload.Encryption)
+	}
+	return err
+}
