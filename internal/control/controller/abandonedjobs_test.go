@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"log/slog"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -26,8 +25,7 @@ import (
 func TestAbortCancelsTheJobsOfAnEarlierLeader(t *testing.T) {
 	t.Parallel()
 	root := &stubRoot{}
-	c, endpoint := startConfirmedController(t, root)
-	c.index, c.logger = newVolumeIndex(bulkLimiter{}), slog.Default()
+	c, endpoint := startConfirmedTerm(t, root)
 	store, err := shardstore.Open(shardstore.Options{Directory: "shards", FileSystem: memfs.New()})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, store.Close()) })
@@ -50,7 +48,7 @@ func TestAbortCancelsTheJobsOfAnEarlierLeader(t *testing.T) {
 		_, err := metadata.CreateVolume(transaction, 1, 0, &volume, 1)
 		return err
 	}))
-	state, err := c.readVolumeState(volume.ID)
+	state, err := readVolumeState(c.leader, volume.ID)
 	require.NoError(t, err)
 
 	earlierTerm := c.leader.GetFirstTerm() - 1
@@ -75,10 +73,9 @@ func TestAbortCancelsTheJobsOfAnEarlierLeader(t *testing.T) {
 
 	next := state.CloneVolume()
 	next.Operation = nil
-	runner := &stepRunner{
-		controller: c, state: state, environment: planner.Environment{Map: clusterMap}, mayHaveJobs: true,
-		step: planner.Step{Action: planner.Abort, Next: &next},
-	}
+	step := planner.Step{Action: planner.Abort, Next: &next}
+	runner := newTestConverter(t, c).newStepRunner(state, planner.Environment{Map: clusterMap}, step)
+	runner.mayHaveJobs = true
 	require.NoError(t, runner.runStep(t.Context(), t.Context()))
 	require.True(t, (<-statuses).IsFinished, "the job has outlived its operation")
 

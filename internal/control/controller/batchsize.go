@@ -50,3 +50,10 @@ func sizeBatches(class qos.Class, capRate float64, linkNodeCount int) (batchBloc
 	fittingCount := min(inFlightBlocks, build.DefaultBatchCount*storage.MaxPieceBlocks) / batchBlocks
 	return batchBlocks, int(max(fittingCount, min(build.DefaultBatchCount, divideAmongNodes(linkBatchCount))))
 }
+
+func getCapShare(clusterMap *cluster.Map, class qos.Class) float64 {
+	if class == qos.ClassRepair {
+		return clusterMap.Settings.RepairCap
+	}
+	return clusterMap.Settings.ConversionCap
+}

@@ -34,7 +34,7 @@ func TestBlockedConversionBlocksNoOtherBacklog(t *testing.T) {
 		environment.Map = environment.Map.ApplyDelta(cluster.Delta{Version: environment.Map.Version + 1, Nodes: append(spares, draining, parity)})
 		entry, report := &indexEntry{state: state}, UsageReport{Nodes: map[topology.NodeID]NodeUsage{}}
 		entry.decideStep(environment, failure)
-		report.addVolume(environment.Map, entry)
+		report.addVolume(environment.Map, &entry.state, entry.step)
 		require.Equal(t, 1, entry.summary.conversion.BlockedCount)
 		for name, backlog := range map[string]Backlog{"drain": report.Drain, "repair": entry.summary.repair, "scrub": entry.summary.scrub} {
 			require.Equal(t, 1, backlog.VolumeCount, name)

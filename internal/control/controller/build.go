@@ -93,7 +93,7 @@ func (runner *stepRunner) buildShards(termCtx, ctx context.Context) stepResult {
 	if skipped := current.selectSkippedRows(ctx); len(skipped) > 0 && !isCollection(runner.step) {
 		return stepResult{next: planner.ApplyBuild(&runner.state.Volume, nil, metadata.BuildProgress{UndecodableBlocks: skipped})}
 	}
-	if failure := runner.getFailure(runner.state.ID); failure.listYieldingActions() != nil {
+	if failure := runner.index.backoffs.getFailure(runner.state.ID); failure.listYieldingActions() != nil {
 		current.hasBrokenLinks = errors.Is(failure.cause, build.ErrBrokenLink)
 	}
 	if err := current.updateLayout(); err != nil && !isCollection(runner.step) {
@@ -148,7 +148,8 @@ func (current *volumeBuild) updateLayout() (err error) {
 		return nil
 	}
 	current.layout.Store(&layout)
-	if current.builders, err = layout.ListBuilders(current.rows); current.hasBrokenLinks || len(excluded) > 0 {
+	current.builders, err = layout.ListBuilders(current.rows)
+	if current.hasBrokenLinks || len(excluded) > 0 {
 		current.builders = upNodes
 	}
 	// A small volume has jobs only for its first builders, which must not always be the nodes with the lowest IDs.
@@ -179,7 +180,7 @@ func (current *volumeBuild) runJobs(termCtx, ctx context.Context) error {
 			return nil
 		}
 		if current.driver.IsFinished() {
-			current.recordStoppedBuild()
+			current.workers.recordStoppedBuild(current.state.ID)
 			return nil
 		}
 		select {
@@ -212,7 +213,7 @@ func (current *volumeBuild) runJobs(termCtx, ctx context.Context) error {
 		return err
 	}
 	current.driver.CancelJobs()
-	current.recordStoppedBuild()
+	current.workers.recordStoppedBuild(current.state.ID)
 	return nil
 }
 
@@ -229,8 +230,8 @@ const (
 // decideAgain gives the driver the policy for the current map. Unless the operation is aborted, it lets the running batches
 // finish, because their bytes would move twice, or count for no row.
 func (current *volumeBuild) decideAgain() jobOutcome {
-	current.environment = current.getVolumeEnvironment(current.state.ID)
-	step := current.decideWorkerStep(current.state, current.environment)
+	current.environment = current.index.getVolumeEnvironment(current.state.ID)
+	step := current.workers.decideWorkerStep(current.state, current.environment)
 	switch {
 	case step.Action == planner.Abort && !step.NeedsStoppedJobs:
 		return cancelJobs
@@ -238,7 +239,7 @@ func (current *volumeBuild) decideAgain() jobOutcome {
 		return leaveJobs
 	}
 	policy := build.Policy{GetPriority: current.newPriorityFunc()}
-	if step.Action == planner.Build && !isCollection(current.step) && !current.mustYield(step) && current.updateLayout() == nil {
+	if step.Action == planner.Build && !isCollection(current.step) && !current.workers.mustYield(step) && current.updateLayout() == nil {
 		policy.Builders = current.builders
 	}
 	var downNodes []topology.NodeID
@@ -271,7 +272,7 @@ func (current *volumeBuild) newPriorityFunc() func(unassignedShare float64) floa
 		priority = -math.MaxFloat32
 	case operation.IsRepair():
 		priority = -float64(planner.GetFaultTolerance(clusterMap, current.state))
-	case current.countWorkers(operation.Class) < current.getWorkerLimit(clusterMap, operation.Class):
+	case current.workers.countWorkers(operation.Class) < current.shares.getClassLimit(clusterMap, operation.Class):
 		return func(unassignedShare float64) float64 { return unassignedShare }
 	}
 	return func(float64) float64 { return priority }
@@ -279,7 +280,7 @@ func (current *volumeBuild) newPriorityFunc() func(unassignedShare float64) floa
 
 // refreshState fails if another writer has ended the operation, to which alone the jobs' progress belongs.
 func (current *volumeBuild) refreshState() error {
-	state, err := current.readVolumeState(current.state.ID)
+	state, err := readVolumeState(current.leader, current.state.ID)
 	if err != nil {
 		return err
 	}
@@ -312,9 +313,9 @@ func (current *volumeBuild) commitProgress(ctx context.Context) error {
 	if hasProgress && !slices.Equal(progress.Spans, current.reportedSpans) {
 		current.reportedSpans = progress.Spans
 		current.recordWriteSuccesses()
-		current.recordProgress(current.state.ID, planner.Build)
+		current.index.recordProgress(current.state.ID, planner.Build)
 	}
-	buildCount := current.countWorkers(current.state.Operation.Class) * current.environment.Map.Settings.TabletCount
+	buildCount := current.workers.countWorkers(current.state.Operation.Class) * current.environment.Map.Settings.TabletCount
 	if hasProgress && isProgressCommitDue(buildCount, time.Since(current.committedAt)) {
 		current.committedAt = time.Now()
 		err := metadata.UpdateLocally(ctx, current.leader, "", func(transaction *tablet.Transaction) error {
@@ -336,7 +337,7 @@ func isProgressCommitDue(buildCount int, sinceCommit time.Duration) bool {
 
 func (current *volumeBuild) recordWriteSuccesses() {
 	for _, entry := range current.state.Operation.Pending {
-		current.recordWriteSuccess(entry.Node)
+		current.index.writeFailures.recordWriteSuccess(entry.Node)
 	}
 }
 
@@ -378,7 +379,7 @@ func selectValidReports(reports []build.Report, live shard.Ranges) []build.Repor
 // reserveSpace leases the whole size of each target on its node, which is the only place where the builds
 // of all tablets meet. All take their leases in the order of node IDs, so one of two competing builds gets them all.
 // leaseTimeout applies to each target.
-func (c *controller) reserveSpace(
+func (runner *stepRunner) reserveSpace(
 	ctx context.Context, state metadata.VolumeState, clusterMap *cluster.Map, leaseTimeout time.Duration,
 ) (failedNode topology.NodeID, err error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
@@ -386,8 +387,9 @@ func (c *controller) reserveSpace(
 	for _, entry := range slices.SortedStableFunc(slices.Values(state.ListBuildTargets()), func(a, b metadata.Shard) int { return cmp.Compare(a.Node, b.Node) }) {
 		use := planner.GetSpaceUse(&state, state.Operation, entry.Node)
 		leaseCtx, cancelLease := context.WithTimeout(ctx, leaseTimeout)
-		err := c.storage.ReserveSpace(leaseCtx, clusterMap.LocateShard(&state.Volume, entry), use, state.Usage.GetStoredBytes(entry.Role))
-		if cancelLease(); err != nil {
+		err := runner.storage.ReserveSpace(leaseCtx, clusterMap.LocateShard(&state.Volume, entry), use, state.Usage.GetStoredBytes(entry.Role))
+		cancelLease()
+		if err != nil {
 			return entry.Node, err
 		}
 	}
@@ -400,7 +402,7 @@ func (runner *stepRunner) failBuild(next *metadata.Volume, failedNode topology.N
 	switch {
 	case errors.Is(cause, context.Canceled) || errors.Is(cause, storage.ErrObsoleteLeader):
 	case isLinkError(cause):
-		if failure := runner.getFailure(next.ID); failure != nil && isLinkError(failure.cause) && time.Since(failure.since) >= persistentFailureDuration {
+		if failure := runner.index.backoffs.getFailure(next.ID); failure != nil && isLinkError(failure.cause) && time.Since(failure.since) >= persistentFailureDuration {
 			state := runner.state
 			state.Volume = *next
 			next = cmp.Or(planner.ReplaceRepairTarget(state, runner.environment, failedNode), next)
@@ -415,13 +417,13 @@ func (runner *stepRunner) failBuild(next *metadata.Volume, failedNode topology.N
 			next.Suspended = nil
 		} else if next.Operation.Class == qos.ClassRepair && next.Operation.SpaceUse == nil {
 			// A node that is full for a conversion or a relocation still has the reserve for repair.
-			runner.recordWriteFailure(failedNode, writeFailureLimit, cause)
+			runner.index.writeFailures.recordWriteFailure(runner.cluster.GetMap().Nodes[failedNode], writeFailureLimit, cause)
 		}
 		next.Operation = nil
 	default:
-		runner.recordWriteFailure(failedNode, 1, cause)
+		runner.index.writeFailures.recordWriteFailure(runner.cluster.GetMap().Nodes[failedNode], 1, cause)
 	}
-	return stepResult{next: next, err: storageError{cause}}
+	return stepResult{next: next, err: markStorageError(cause)}
 }
 
 func isLinkError(err error) bool {

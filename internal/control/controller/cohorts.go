@@ -75,7 +75,8 @@ func (usage CohortUsage) addVolume(clusterMap *cluster.Map, state *metadata.Volu
 	storedBytes, remainingCount := state.Usage.GetStoredBytes(state.Code.ListRoles(state.Profile)...), int64(len(nodes))
 	for cohort, slotCount := range slotCounts {
 		share := CohortBytes{LogicalBytes: logicalBytes * slotCount / remainingCount, StoredBytes: storedBytes * slotCount / remainingCount}
-		if share.LogicalBytesByProfile = map[string]int64{state.Profile.String(): share.LogicalBytes}; len(slotCounts) > 1 {
+		share.LogicalBytesByProfile = map[string]int64{state.Profile.String(): share.LogicalBytes}
+		if len(slotCounts) > 1 {
 			share.SharedLogicalBytes = share.LogicalBytes
 		}
 		usage.addBytes(cohort, share)
@@ -83,17 +84,19 @@ func (usage CohortUsage) addVolume(clusterMap *cluster.Map, state *metadata.Volu
 	}
 }
 
-func (c *controller) getCohortUsage(ctx context.Context, mapVersion uint64) (CohortUsage, error) {
+func (inspector *volumeInspector) getCohortUsage(ctx context.Context, mapVersion uint64) (CohortUsage, error) {
 	usage := newCohortUsage()
-	clusterMap, err := c.cluster.SyncMapToVersion(ctx, mapVersion)
+	clusterMap, err := inspector.cluster.SyncMapToVersion(ctx, mapVersion)
 	if err != nil {
 		return usage, err
 	}
-	return usage, c.useIndex(ctx, nil, func(index *volumeIndex) {
-		for _, entry := range index.entries {
+	return usage, inspector.index.useView(ctx, nil, func(view *indexView) {
+		for _, entry := range view.entries {
 			if entry.state.Usage.LogicalBytes > 0 {
 				usage.addVolume(clusterMap, &entry.state)
-				usage.RepairVolumeCount += entry.summary.repair.VolumeCount
+				if entry.awaitsRepair() {
+					usage.RepairVolumeCount++
+				}
 			}
 		}
 	})

@@ -39,39 +39,6 @@ func isCollection(step planner.Step) bool {
 	return step.Action == planner.Build && len(step.Shards) == 0
 }
 
-// mayHaveJobsLocked is true unless this leader knows that no job of the volume is running.
-func (c *controller) mayHaveJobsLocked(state *metadata.VolumeState) bool {
-	return hasUnfinishedBuild(state) && !c.stoppedBuilds[state.ID]
-}
-
-// selectStepLocked returns step, or the collection that has to precede it, and its pool. A collection waits for no build's worker.
-func (c *controller) selectStepLocked(state *metadata.VolumeState, step planner.Step, clusterMap *cluster.Map) (planner.Step, workerPool) {
-	if c.mayHaveJobsLocked(state) && requiresStoppedJobs(state, step) {
-		class := state.Operation.Class
-		return planner.Step{Action: planner.Build, Class: class}, workerPool{class: class, isPunch: true}
-	}
-	return step, selectPool(step, clusterMap)
-}
-
-// decideStep returns the next step of a worker, its pool, and whether jobs may be running meanwhile.
-func (c *controller) decideStep(state *metadata.VolumeState, environment planner.Environment) (step planner.Step, pool workerPool, mayHaveJobs bool) {
-	step = c.decideWorkerStep(*state, environment)
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	step, pool = c.selectStepLocked(state, step, environment.Map)
-	mayHaveJobs = c.mayHaveJobsLocked(state)
-	if !hasUnfinishedBuild(state) || step.Action == planner.Build || step.Action == planner.Delete {
-		delete(c.stoppedBuilds, state.ID)
-	}
-	return step, pool, mayHaveJobs
-}
-
-func (runner *stepRunner) recordStoppedBuild() {
-	runner.mutex.Lock()
-	defer runner.mutex.Unlock()
-	runner.stoppedBuilds[runner.state.ID] = true
-}
-
 // cancelAbandonedJobs cancels the jobs of an unfinished build that the record next no longer has. An earlier leader or step may
 // have left them running, and their batches would use the cap until a target refuses a write.
 func (runner *stepRunner) cancelAbandonedJobs(ctx context.Context, next *metadata.Volume) {

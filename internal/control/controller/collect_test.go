@@ -9,7 +9,6 @@ import (
 	"restripe/internal/cluster"
 	"restripe/internal/control/planner"
 	"restripe/internal/metadata"
-	"restripe/internal/shard"
 )
 
 func TestJobsAreStoppedOnceBeforeEachStepThatNeedsIt(t *testing.T) {
@@ -38,16 +37,16 @@ func TestJobsAreStoppedOnceBeforeEachStepThatNeedsIt(t *testing.T) {
 			environment.Map = new(*environment.Map)
 			environment.Map.Nodes = maps.Clone(environment.Map.Nodes)
 			test.change(&state, environment.Map)
-			c := &controller{stoppedBuilds: map[shard.VolumeID]bool{}}
+			workers := newTestWorkers()
 			// Each Build step may leave jobs behind.
 			for range 2 {
-				step, _, _ := c.decideStep(&state, environment)
+				step, _, _ := workers.decideStep(&state, environment)
 				require.Equal(t, test.expectCollection, isCollection(step))
-				(&stepRunner{controller: c, state: state}).recordStoppedBuild()
-				step, _, mayHaveJobs := c.decideStep(&state, environment)
+				workers.recordStoppedBuild(state.ID)
+				step, _, mayHaveJobs := workers.decideStep(&state, environment)
 				require.Equal(t, test.action, step.Action)
 				require.False(t, mayHaveJobs)
-				step, _, _ = c.decideStep(&buildingState, building)
+				step, _, _ = workers.decideStep(&buildingState, building)
 				require.Equal(t, planner.Build, step.Action)
 			}
 		})
@@ -58,6 +57,6 @@ func TestJobsAreStoppedOnceBeforeEachStepThatNeedsIt(t *testing.T) {
 func TestAuditThatTrimsFreedRowsRequiresStoppedJobs(t *testing.T) {
 	state := &metadata.VolumeState{HasFreedRows: true}
 	state.Operation = &metadata.Operation{}
-	step, _ := (&controller{}).selectStepLocked(state, planner.Step{Action: planner.Audit}, &cluster.Map{})
+	step, _ := newTestWorkers().selectStepLocked(state, planner.Step{Action: planner.Audit}, &cluster.Map{})
 	require.True(t, isCollection(step))
 }

@@ -22,7 +22,7 @@ type collectionID struct {
 
 // collectionTable holds the last request that the tablet has accepted, and the last whose garbage it has freed.
 const (
-	collectionTable     = table.Table[collectionID](finishedRequestTable)
+	collectionTable     = table.Table[collectionID](counterTable)
 	acceptedRequestKey  = "accepted"
 	collectedRequestKey = "collected"
 )
@@ -54,12 +54,12 @@ type collectionRequest struct {
 	index uint64
 }
 
-// collectionQueue passes the requests of the cluster map to the collector, and then to the mover. A request covers
+// collectionQueue passes the requests of the cluster map to the collector, and then to the compactor. A request covers
 // all earlier ones, so each stage takes only the latest. Both requests are nil before the first one.
 type collectionQueue struct {
 	accepted  atomic.Pointer[collectionRequest]
 	collected atomic.Pointer[collectionRequest]
-	// changed follows each change of those fields, and of mover.hasNewDamage.
+	// changed follows each change of those fields.
 	changed clock.Signal
 }
 

@@ -27,9 +27,9 @@ type congestion struct {
 }
 
 // findCongestionLocked ignores scrubs, whose limit bounds their load.
-func (c *controller) findCongestionLocked(pool workerPool, clusterMap *cluster.Map) congestion {
+func (workers *workerTable) findCongestionLocked(pool workerPool, clusterMap *cluster.Map) congestion {
 	found, workerCounts := congestion{nodes: map[topology.NodeID]bool{}}, map[topology.NodeID]int{}
-	for _, running := range c.workers {
+	for _, running := range workers.running {
 		if running.workerPool != pool || pool.class == qos.ClassScrub || time.Since(running.startedAt) < minCongestedAge {
 			continue
 		}
@@ -42,11 +42,11 @@ func (c *controller) findCongestionLocked(pool workerPool, clusterMap *cluster.M
 		}
 	}
 	for node, workerCount := range workerCounts {
-		if 2*workerCount > c.getWorkerLimit(clusterMap, pool.class) {
+		if 2*workerCount > workers.shares.getClassLimit(clusterMap, pool.class) {
 			found.nodes[node] = true
 		}
 	}
-	for _, running := range c.workers {
+	for _, running := range workers.running {
 		if running.workerPool == pool && found.affectsVolume(&running.state.Volume) {
 			found.workerCount++
 		}

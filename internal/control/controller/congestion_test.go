@@ -16,7 +16,7 @@ import (
 func TestWorkersOnASlowNodeBlockNoOtherRepair(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const volumeCount = 40
-		index := newTestIndex(2*rackCount*cohortCount, volumeCount)
+		index := newTestView(2*rackCount*cohortCount, volumeCount)
 		index.environment.Map.Settings.TabletCount = 100
 		// The first half of the volumes have the nodes of one volume of cohort 0, and the others those of one of cohort 1.
 		slowShards, otherShards := index.entries[0].state.Shards, index.entries[1].state.Shards
@@ -32,9 +32,9 @@ func TestWorkersOnASlowNodeBlockNoOtherRepair(t *testing.T) {
 		environment.Map = environment.Map.ApplyDelta(cluster.Delta{Version: 2, Nodes: lost})
 		index.updateDecisions(environment, nil)
 
-		c, workerLimit := &controller{workers: map[shard.VolumeID]*worker{}}, getWorkerLimit(environment.Map, qos.ClassRepair)
+		workers, workerLimit := newTestWorkers(), getWorkerLimit(environment.Map, qos.ClassRepair)
 		addWorkers := func() (slowCount, otherCount int) {
-			c.addWorkers(index, func(id shard.VolumeID, added *worker) {
+			workers.addWorkers(index, func(id shard.VolumeID, added *worker) {
 				added.state = index.entries[id].state
 				if id < volumeCount/2 {
 					slowCount++

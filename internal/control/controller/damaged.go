@@ -105,28 +105,28 @@ func ListDamagedTablets(
 	return tablets, err
 }
 
-func (c *controller) checkDamage(ctx context.Context, filter DamageFilter) (damagedTablet, error) {
-	scan, err := c.newDamageScan(ctx, filter)
+func (inspector *volumeInspector) checkDamage(ctx context.Context, filter DamageFilter) (damagedTablet, error) {
+	scan, err := inspector.newDamageScan(ctx, filter)
 	if err != nil || len(scan.volumes) == 0 {
 		return damagedTablet{}, err
 	}
-	isHome, err := tablet.View(ctx, c.leader, metadata.HasExportedKeys)
-	return damagedTablet{c.leader.GetID(), isHome}, err
+	isHome, err := tablet.View(ctx, inspector.leader, metadata.HasExportedKeys)
+	return damagedTablet{inspector.leader.GetID(), isHome}, err
 }
 
-func (c *controller) listDamagedObjects(ctx context.Context, query DamageQuery) (DamagePage, error) {
-	scan, err := c.newDamageScan(ctx, query.DamageFilter)
+func (inspector *volumeInspector) listDamagedObjects(ctx context.Context, query DamageQuery) (DamagePage, error) {
+	scan, err := inspector.newDamageScan(ctx, query.DamageFilter)
 	if err != nil {
 		return DamagePage{}, err
 	}
-	next, err := tablet.View(ctx, c.leader, func(reader tablet.Reader) (*metadata.ContentPosition, error) {
+	next, err := tablet.View(ctx, inspector.leader, func(reader tablet.Reader) (*metadata.ContentPosition, error) {
 		return scan.scanKeys(reader, query)
 	})
 	if err != nil {
 		return DamagePage{}, err
 	}
-	scan.probeContents(ctx, c.Service)
-	if err := scan.assessForeignContents(ctx, c.cluster.Router); err != nil {
+	scan.probeContents(ctx, inspector.storage)
+	if err := scan.assessForeignContents(ctx, inspector.cluster.Router); err != nil {
 		return DamagePage{}, err
 	}
 	page := DamagePage{Next: next}
@@ -143,12 +143,12 @@ func (c *controller) listDamagedObjects(ctx context.Context, query DamageQuery) 
 	return page, ctx.Err()
 }
 
-func (c *controller) assessContents(ctx context.Context, request assessmentRequest) ([]DamagedObject, error) {
-	scan, err := c.newDamageScan(ctx, request.DamageFilter)
+func (inspector *volumeInspector) assessContents(ctx context.Context, request assessmentRequest) ([]DamagedObject, error) {
+	scan, err := inspector.newDamageScan(ctx, request.DamageFilter)
 	if err != nil {
 		return nil, err
 	}
-	_, err = tablet.View(ctx, c.leader, func(reader tablet.Reader) (metadata.Empty, error) {
+	_, err = tablet.View(ctx, inspector.leader, func(reader tablet.Reader) (metadata.Empty, error) {
 		for _, reference := range request.Contents {
 			content, err := scan.assessContent(reader, metadata.ScannedContent{ContentReference: reference})
 			if errors.Is(err, errkind.Conflict) {
@@ -156,7 +156,8 @@ func (c *controller) assessContents(ctx context.Context, request assessmentReque
 			} else if err != nil {
 				return metadata.Empty{}, err
 			}
-			if scan.contents = append(scan.contents, content); scan.isFull() {
+			scan.contents = append(scan.contents, content)
+			if scan.isFull() {
 				break
 			}
 		}
@@ -165,7 +166,7 @@ func (c *controller) assessContents(ctx context.Context, request assessmentReque
 	if err != nil {
 		return nil, err
 	}
-	scan.probeContents(ctx, c.Service)
+	scan.probeContents(ctx, inspector.storage)
 	results := make([]DamagedObject, len(scan.contents))
 	for index, content := range scan.contents {
 		results[index] = content.describeDamage()
@@ -180,34 +181,34 @@ type damageScan struct {
 	// volumes holds those that the filter may select.
 	volumes                    map[shard.VolumeID]*metadata.Volume
 	contents                   []*assessedContent
-	recordCount, doubtfulCount int
+	recordCount, unprobedCount int
 }
 
 type assessedContent struct {
 	metadata.ScannedContent
-	// health omits doubtfulExtents until probeContents, and is zero for a foreign content until assessForeignContents.
+	// health omits unprobedExtents until probeContents, and is zero for a foreign content until assessForeignContents.
 	health redundancy.Health
-	// doubtfulExtents touch an undecodable block. They are readable if their own chunks of that block are intact,
+	// unprobedExtents touch an undecodable block. They are readable if their own chunks of that block are intact,
 	// which only a read can tell.
-	doubtfulExtents []metadata.Extent
+	unprobedExtents []metadata.Extent
 }
 
 func (content *assessedContent) describeDamage() DamagedObject {
 	return DamagedObject{content.Position, content.VersionID, content.UploadID, content.Size, content.health}
 }
 
-func (c *controller) newDamageScan(ctx context.Context, filter DamageFilter) (*damageScan, error) {
+func (inspector *volumeInspector) newDamageScan(ctx context.Context, filter DamageFilter) (*damageScan, error) {
 	scan := &damageScan{filter: filter, volumes: map[shard.VolumeID]*metadata.Volume{}}
-	silent := newNodeSet(filter.SilentNodes...)
-	isSilent := func(entry metadata.Shard) bool { return silent[entry.Node] }
-	err := c.visitVolumes(ctx, filter.MapVersion, func(entry *indexEntry, environment planner.Environment) {
+	unresponsive := newNodeSet(filter.SilentNodes...)
+	isUnresponsive := func(entry metadata.Shard) bool { return unresponsive[entry.Node] }
+	err := inspector.index.visitVolumes(ctx, filter.MapVersion, func(entry *indexEntry, environment planner.Environment) {
 		scan.clusterMap = environment.Map
 		maxTolerance := entry.state.Profile.ParityCount - 1
 		if filter.MinCondition > redundancy.Degraded {
 			maxTolerance = -1
 		}
 		hasLostBlocks := entry.state.HasLostRows || len(entry.state.UndecodableBlocks) > 0
-		isDamaged := entry.layout.faultTolerance <= maxTolerance || hasLostBlocks || entry.state.ContainsShard(isSilent)
+		isDamaged := entry.getFaultTolerance() <= maxTolerance || hasLostBlocks || entry.state.ContainsShard(isUnresponsive)
 		if isDamaged && entry.state.Usage.LogicalBytes > 0 {
 			scan.volumes[entry.state.ID] = new(entry.state.Volume)
 		}
@@ -219,7 +220,7 @@ func (c *controller) newDamageScan(ctx context.Context, filter DamageFilter) (*d
 }
 
 func (scan *damageScan) isFull() bool {
-	return scan.recordCount >= maxScannedRecords || scan.doubtfulCount >= maxProbedObjects
+	return scan.recordCount >= maxScannedRecords || scan.unprobedCount >= maxProbedObjects
 }
 
 // scanKeys adds the local contents that may be damaged, and those of damaged homes. It returns the next position.
@@ -235,7 +236,7 @@ func (scan *damageScan) scanKeys(reader tablet.Reader, query DamageQuery) (*meta
 			if err != nil {
 				return false, err
 			}
-			if content.health.Condition >= max(query.MinCondition, redundancy.Degraded) || content.doubtfulExtents != nil {
+			if content.health.Condition >= max(query.MinCondition, redundancy.Degraded) || content.unprobedExtents != nil {
 				scan.contents = append(scan.contents, content)
 				localCount++
 			}
@@ -260,25 +261,25 @@ func (scan *damageScan) assessContent(
 			content.health = redundancy.CombineHealth(content.health, redundancy.LostRowHealth)
 		}
 		if volume.HasUndecodableBlock(piece.Extent) {
-			content.doubtfulExtents = append(content.doubtfulExtents, piece.Extent)
+			content.unprobedExtents = append(content.unprobedExtents, piece.Extent)
 		} else {
 			content.health = redundancy.CombineHealth(content.health, redundancy.GetRowHealth(scan.clusterMap, volume, piece.Extent))
 		}
 		return err
 	})
-	if content.doubtfulExtents != nil {
-		scan.doubtfulCount++
+	if content.unprobedExtents != nil {
+		scan.unprobedCount++
 	}
 	return content, err
 }
 
-func (scan *damageScan) probeContents(ctx context.Context, service *Service) {
+func (scan *damageScan) probeContents(ctx context.Context, client *shardclient.Client) {
 	for _, content := range scan.contents {
-		for _, extent := range content.doubtfulExtents {
+		for _, extent := range content.unprobedExtents {
 			if content.health.Condition == redundancy.Unreadable {
 				break
 			}
-			extentHealth := service.probeExtent(ctx, scan.clusterMap, scan.volumes[extent.Volume], extent)
+			extentHealth := probeExtent(ctx, client, scan.clusterMap, scan.volumes[extent.Volume], extent)
 			content.health = redundancy.CombineHealth(content.health, extentHealth)
 			// Each further read could wait for the same node.
 			if extentHealth.Condition == redundancy.Unverified {
@@ -316,11 +317,11 @@ func (scan *damageScan) assessForeignContents(ctx context.Context, router *routi
 
 // probeExtent reads an extent that touches an undecodable block from the nodes that are up or excluded. If one of
 // those does not answer this leader, a failure is only cluster.Unverified, because a gateway may reach that node.
-func (service *Service) probeExtent(
-	ctx context.Context, clusterMap *cluster.Map, volume *metadata.Volume, extent metadata.Extent,
+func probeExtent(
+	ctx context.Context, client *shardclient.Client, clusterMap *cluster.Map, volume *metadata.Volume, extent metadata.Extent,
 ) redundancy.Health {
 	isSkipped := func(source storage.Location) bool { return !clusterMap.Nodes[source.Peer.ID].MayAnswerReads() }
-	data, err := service.storage.ReadExtent(qos.WithClass(ctx, qos.ClassClient), shardclient.ExtentRequest{
+	data, err := client.ReadExtent(qos.WithClass(ctx, qos.ClassClient), shardclient.ExtentRequest{
 		Extent: extent, End: extent.Length, DataSlots: volume.Code.DataSlots, ReportCorrupt: func(shard.ID) {},
 		Sources: slices.DeleteFunc(clusterMap.LocateSources(volume), isSkipped),
 	})

@@ -20,7 +20,7 @@ func TestExtentOnNodesThatOnlyTheLeaderCannotReachIsUnverified(t *testing.T) {
 	credentials := rpctest.NewCredentials(t)
 	leader, closed := rpctest.StartEndpoint(t, credentials, topology.Peer{}), rpctest.StartEndpoint(t, credentials, topology.Peer{})
 	closed.Server.Close()
-	c := &controller{Service: &Service{storage: shardclient.New(leader.Client)}}
+	client := shardclient.New(leader.Client)
 	extent := metadata.Extent{Volume: state.ID, Length: shard.BlockSize}
 	for _, testCase := range []struct {
 		state    cluster.NodeState
@@ -34,6 +34,6 @@ func TestExtentOnNodesThatOnlyTheLeaderCannotReachIsUnverified(t *testing.T) {
 		clusterMap := environment.Map.PreviewNodes(state.ListSlotNodes(), func(node *cluster.Node) {
 			node.State, node.DownReason, node.Address = testCase.state, testCase.reason, closed.Peer.Address
 		})
-		assert.Equal(t, testCase.expected, c.probeExtent(t.Context(), clusterMap, &state.Volume, extent).Condition, "state %s, reason %v", testCase.state, testCase.reason)
+		assert.Equal(t, testCase.expected, probeExtent(t.Context(), client, clusterMap, &state.Volume, extent).Condition, "state %s, reason %v", testCase.state, testCase.reason)
 	}
 }

@@ -91,7 +91,7 @@ func (runner *stepRunner) saveReadableMembers(ctx context.Context, selectBuilder
 	}
 	var damagedRows []int64
 	for _, block := range firstBlocks {
-		members, err := runner.listRowMembers(ctx, volume.ID, block)
+		members, err := listRowMembers(ctx, runner.leader, volume.ID, block)
 		isRewritten := false
 		if err == nil && len(members) == 1 && len(members[0].Extent.Digest) > 0 {
 			sources, targets := clusterMap.LocateSources(volume), clusterMap.LocateShards(volume, runner.step.Shards)
@@ -107,15 +107,16 @@ func (runner *stepRunner) saveReadableMembers(ctx context.Context, selectBuilder
 		}
 	}
 	if len(damagedRows) > 0 && volume.ID.IsPacked() {
-		defer runner.mover.reportNewDamage()
+		defer runner.onDamagedRows()
 	}
 	return undecodable, metadata.UpdateLocally(ctx, runner.leader, "", func(transaction *tablet.Transaction) error {
 		return metadata.QueueDamagedRows(transaction, volume.ID, damagedRows)
 	})
 }
 
-func (c *controller) listRowMembers(ctx context.Context, id shard.VolumeID, firstBlock int64) ([]metadata.Member, error) {
-	return tablet.View(ctx, c.leader, func(reader tablet.Reader) ([]metadata.Member, error) {
+// listRowMembers is a linearizable metadata.ListRowMembers.
+func listRowMembers(ctx context.Context, leader *tablet.Leader, id shard.VolumeID, firstBlock int64) ([]metadata.Member, error) {
+	return tablet.View(ctx, leader, func(reader tablet.Reader) ([]metadata.Member, error) {
 		return metadata.ListRowMembers(reader, id, firstBlock)
 	})
 }

@@ -9,7 +9,6 @@ import (
 	"restripe/internal/base/qos"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
-	"restripe/internal/control/planner"
 	"restripe/internal/metadata"
 	"restripe/internal/rpc"
 )
@@ -19,7 +18,7 @@ func TestReservationEndsOnceItsTargetIsDown(t *testing.T) {
 	t.Parallel()
 	const reserveMethod rpc.Method[any, struct{}] = "storage.Reserve"
 	root := &stubRoot{}
-	c, endpoint := startConfirmedController(t, root)
+	c, endpoint := startConfirmedTerm(t, root)
 	publishState := func(version uint64, state cluster.NodeState) (*cluster.Map, error) {
 		root.delta.Store(&cluster.Delta{Version: version, Config: &cluster.Config{FormatVersion: cluster.FormatVersion}, Nodes: []cluster.Node{{
 			NodeInfo: cluster.NodeInfo{ID: endpoint.Peer.ID, Address: endpoint.Peer.Address, Roles: []config.Role{config.RoleStorage}}, State: state,
@@ -34,7 +33,8 @@ func TestReservationEndsOnceItsTargetIsDown(t *testing.T) {
 		return struct{}{}, err
 	})
 
-	runner := &stepRunner{controller: c, environment: planner.Environment{Map: clusterMap}}
+	runner := newTestRunner(t, c)
+	runner.environment.Map = clusterMap
 	runner.state.Operation = &metadata.Operation{Class: qos.ClassConversion, Pending: []metadata.Shard{{Node: endpoint.Peer.ID}}}
 	_, _, err = runner.reserveOrReplaceTargets(t.Context())
 	require.ErrorIs(t, err, context.Canceled)

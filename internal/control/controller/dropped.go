@@ -7,13 +7,17 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"restripe/internal/base/budget"
 	"restripe/internal/base/clock"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/mapclient"
 	"restripe/internal/metadata"
 	"restripe/internal/shard"
+	"restripe/internal/storage/shardclient"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/table"
 )
@@ -46,7 +50,8 @@ type FailureStreak struct{ firstAt, lastAt time.Time }
 
 // AddFailure returns the streak after another failure. An attempt that hasDeleted a file starts a new streak.
 func (streak FailureStreak) AddFailure(hasDeleted bool) FailureStreak {
-	if streak.lastAt = time.Now(); hasDeleted || streak.firstAt.IsZero() {
+	streak.lastAt = time.Now()
+	if hasDeleted || streak.firstAt.IsZero() {
 		streak.firstAt = streak.lastAt
 	}
 	return streak
@@ -60,8 +65,22 @@ func (streak FailureStreak) IsPersistent() bool {
 	return streak.GetDuration() >= deletionFailureTimeout
 }
 
-// deletionTracker is one term's knowledge of droppedTable. Its zero value has yet to read the table.
+// sweeperDependencies are what the deletion of one tablet's files needs.
+type sweeperDependencies struct {
+	leader  *tablet.Leader
+	cluster *mapclient.Client
+	storage *shardclient.Client
+	lineage *lineageKeeper
+	budget  *budget.ControlBudget
+}
+
+// deletionTracker deletes the files of dropped shards. It is one term's knowledge of droppedTable.
 type deletionTracker struct {
+	sweeperDependencies
+	// stepCount is the number of steps that have dropped shards from a record, or are about to, and have not yet
+	// deleted their files.
+	stepCount atomic.Int64
+
 	mutex sync.Mutex
 	// deleted holds the shards whose files are gone and whose records remain.
 	deleted map[shard.ID]bool
@@ -73,6 +92,25 @@ type deletionTracker struct {
 	lastFailure error
 	// noted follows each noteDeletion.
 	noted clock.Signal
+}
+
+// newDeletionTracker returns a tracker that has yet to read the table.
+func newDeletionTracker(dependencies sweeperDependencies) *deletionTracker {
+	return &deletionTracker{sweeperDependencies: dependencies, deleted: map[shard.ID]bool{}}
+}
+
+// runDeletions calls finishDeletions whenever there is work, until ctx ends.
+func (tracker *deletionTracker) runDeletions(ctx context.Context) {
+	clock.RunPeriodically(ctx, "delete dropped shards", deletionCheckInterval, func(ctx context.Context) error {
+		tracker.noted.WaitUntil(ctx, time.Hour, tracker.hasWork)
+		return tracker.finishDeletions(ctx)
+	})
+}
+
+// trackStep counts deletions as pending until endStep is called. It precedes the commit that drops shards.
+func (tracker *deletionTracker) trackStep() (endStep func()) {
+	tracker.stepCount.Add(1)
+	return func() { tracker.stepCount.Add(-1) }
 }
 
 // recordDroppedShards belongs in the transaction that drops shards from the record of volume.
@@ -92,14 +130,14 @@ func (tracker *deletionTracker) noteDeletion(id shard.ID, isDeleted bool) {
 		tracker.requestCount++
 		return
 	}
-	if tracker.deleted == nil {
-		tracker.deleted = map[shard.ID]bool{}
-	}
 	tracker.deleted[id] = true
 }
 
 // hasPendingDeletions ignores the nodes whose deletions fail persistently.
 func (tracker *deletionTracker) hasPendingDeletions() bool {
+	if tracker.stepCount.Load() > 0 {
+		return true
+	}
 	tracker.mutex.Lock()
 	defer tracker.mutex.Unlock()
 	isPending := !tracker.isListed || tracker.coveredCount < tracker.requestCount
@@ -109,6 +147,7 @@ func (tracker *deletionTracker) hasPendingDeletions() bool {
 	return isPending
 }
 
+// getFailure returns the message of the latest pass's error, or an empty string.
 func (tracker *deletionTracker) getFailure() string {
 	tracker.mutex.Lock()
 	defer tracker.mutex.Unlock()
@@ -129,15 +168,14 @@ func (tracker *deletionTracker) hasWork() bool {
 }
 
 // finishDeletions deletes the files that the steps have left, and removes the records of the files that are gone.
-func (c *controller) finishDeletions(ctx context.Context) error {
-	tracker := &c.deletions
+func (tracker *deletionTracker) finishDeletions(ctx context.Context) error {
 	tracker.mutex.Lock()
 	requestCount, needsPass := tracker.requestCount, tracker.needsPassLocked()
 	tracker.mutex.Unlock()
-	if err := c.removeDroppedRecords(ctx); err != nil || !needsPass {
+	if err := tracker.removeDroppedRecords(ctx); err != nil || !needsPass {
 		return err
 	}
-	rows, err := tablet.View(ctx, c.leader, func(reader tablet.Reader) ([]table.Row[droppedShard], error) {
+	rows, err := tablet.View(ctx, tracker.leader, func(reader tablet.Reader) ([]table.Row[droppedShard], error) {
 		return droppedTable.List(reader, table.Span{}, maxDeletionBatchSize)
 	})
 	if err != nil {
@@ -146,31 +184,31 @@ func (c *controller) finishDeletions(ctx context.Context) error {
 	var results SweepResults
 	if len(rows) > 0 {
 		// A node that is not up in a map newer than rows is swept when it returns, and every node at the end of a quarantine, so those records can go.
-		clusterMap, err := c.cluster.SyncMap(ctx)
+		clusterMap, err := tracker.cluster.SyncMap(ctx)
 		if err != nil {
 			return err
 		}
-		callCtx, err := c.lineage.authorizeRemovals(ctx, clusterMap)
+		callCtx, err := tracker.lineage.authorizeRemovals(ctx, clusterMap)
 		if err != nil {
 			return err
 		}
-		results = c.deleteDroppedShards(callCtx, clusterMap, rows)
-		if err := c.removeDroppedRecords(ctx); err != nil {
+		results = tracker.deleteDroppedShards(callCtx, clusterMap, rows)
+		if err := tracker.removeDroppedRecords(ctx); err != nil {
 			return err
 		}
 	}
-	return tracker.finishPass(c.cluster.GetMap(), requestCount, len(rows) < maxDeletionBatchSize, results)
+	return tracker.finishPass(tracker.cluster.GetMap(), requestCount, len(rows) < maxDeletionBatchSize, results)
 }
 
 // removeDroppedRecords removes the records of the files that are gone.
-func (c *controller) removeDroppedRecords(ctx context.Context) error {
-	c.deletions.mutex.Lock()
-	shards := slices.Collect(maps.Keys(c.deletions.deleted))
-	c.deletions.mutex.Unlock()
+func (tracker *deletionTracker) removeDroppedRecords(ctx context.Context) error {
+	tracker.mutex.Lock()
+	shards := slices.Collect(maps.Keys(tracker.deleted))
+	tracker.mutex.Unlock()
 	if len(shards) == 0 {
 		return nil
 	}
-	err := metadata.UpdateLocally(ctx, c.leader, "", func(transaction *tablet.Transaction) error {
+	err := metadata.UpdateLocally(ctx, tracker.leader, "", func(transaction *tablet.Transaction) error {
 		for _, id := range shards {
 			droppedTable.Delete(transaction, getDroppedKey(id))
 		}
@@ -179,28 +217,28 @@ func (c *controller) removeDroppedRecords(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	c.deletions.mutex.Lock()
-	defer c.deletions.mutex.Unlock()
+	tracker.mutex.Lock()
+	defer tracker.mutex.Unlock()
 	for _, id := range shards {
-		delete(c.deletions.deleted, id)
+		delete(tracker.deleted, id)
 	}
 	return nil
 }
 
-func (c *controller) deleteDroppedShards(ctx context.Context, clusterMap *cluster.Map, rows []table.Row[droppedShard]) SweepResults {
+func (tracker *deletionTracker) deleteDroppedShards(ctx context.Context, clusterMap *cluster.Map, rows []table.Row[droppedShard]) SweepResults {
 	shardsByPeer, results := map[topology.Peer][]shard.ID{}, SweepResults{}
 	for _, row := range rows {
 		if node := clusterMap.Nodes[row.Record.Node]; node.IsUpStorage() && !clusterMap.Restore.IsQuarantined(row.Record.Shard) {
 			shardsByPeer[node.GetPeer()] = append(shardsByPeer[node.GetPeer()], row.Record.Shard)
 		} else {
-			c.deletions.noteDeletion(row.Record.Shard, true)
+			tracker.noteDeletion(row.Record.Shard, true)
 		}
 	}
 	var mutex sync.Mutex
-	runOnNodes(ctx, c.cluster, slices.Collect(maps.Keys(shardsByPeer)), func(ctx context.Context, peer topology.Peer) {
-		deleted, err := deleteOrphans(ctx, c.storage, peer, shardsByPeer[peer])
+	runOnNodes(ctx, tracker.cluster, slices.Collect(maps.Keys(shardsByPeer)), func(ctx context.Context, peer topology.Peer) {
+		deleted, err := deleteOrphans(ctx, tracker.storage, peer, shardsByPeer[peer])
 		for _, id := range deleted {
-			c.deletions.noteDeletion(id, true)
+			tracker.noteDeletion(id, true)
 		}
 		mutex.Lock()
 		defer mutex.Unlock()

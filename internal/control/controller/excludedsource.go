@@ -23,7 +23,7 @@ func (current *volumeBuild) listExcludedSources() []storage.Location {
 func (current *volumeBuild) selectSkippedRows(ctx context.Context) shard.Ranges {
 	volume, clusterMap := &current.state.Volume, current.environment.Map
 	if excluded := current.listExcludedSources(); len(excluded) > 0 {
-		if failure := current.getFailure(volume.ID); failure == nil || !failure.isPersistent {
+		if failure := current.index.backoffs.getFailure(volume.ID); failure == nil || !failure.isPersistent {
 			return nil
 		}
 		candidates := slices.Concat(clusterMap.LocateSources(volume), clusterMap.LocateShards(volume, volume.ListBuildTargets()))
@@ -55,8 +55,8 @@ func (runner *stepRunner) rebuildBlocks(
 
 // findBuilderForSources returns the node of candidates that is up and reaches the most of sources, and the sources that it reaches.
 // It selects at random among equal nodes, so that a step that has failed on one builder tries another.
-func (c *controller) findBuilderForSources(ctx context.Context, candidates, sources []storage.Location) (builder topology.Peer, reachable []storage.Location) {
-	for peer, peerSources := range c.probeBuilderLinks(ctx, candidates, sources) {
+func (runner *stepRunner) findBuilderForSources(ctx context.Context, candidates, sources []storage.Location) (builder topology.Peer, reachable []storage.Location) {
+	for peer, peerSources := range runner.probeBuilderLinks(ctx, candidates, sources) {
 		if len(peerSources) > len(reachable) {
 			builder, reachable = peer, peerSources
 		}
@@ -65,14 +65,14 @@ func (c *controller) findBuilderForSources(ctx context.Context, candidates, sour
 }
 
 // probeBuilderLinks returns, for each node of candidates that is up, those of sources that it holds or reaches.
-func (c *controller) probeBuilderLinks(ctx context.Context, candidates, sources []storage.Location) map[topology.Peer][]storage.Location {
+func (runner *stepRunner) probeBuilderLinks(ctx context.Context, candidates, sources []storage.Location) map[topology.Peer][]storage.Location {
 	sourcesByBuilder := map[topology.Peer][]storage.Location{}
 	var mutex sync.Mutex
 	var probes sync.WaitGroup
 	for _, candidate := range candidates {
 		for _, source := range sources {
 			probes.Go(func() {
-				if candidate.IsDown || candidate.Peer != source.Peer && !c.storage.CanNodeReachPeer(ctx, candidate.Peer, source.Peer) {
+				if candidate.IsDown || candidate.Peer != source.Peer && !runner.storage.CanNodeReachPeer(ctx, candidate.Peer, source.Peer) {
 					return
 				}
 				mutex.Lock()

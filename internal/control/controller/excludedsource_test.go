@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -42,8 +43,10 @@ func TestFailingRepairSkipsRowsOnlyIfNoBuilderReachesTheExcludedNode(t *testing.
 	state.Volume = *step.Next
 
 	leader, failure, blocks := rpctest.StartEndpoint(t, credentials, topology.Peer{}), &stepFailure{}, shard.NewRanges(0, 1)
-	c := &controller{Service: &Service{storage: shardclient.New(leader.Client)}, backoffs: map[shard.VolumeID]backoff{state.ID: {failure: failure}}}
-	current := &volumeBuild{stepRunner: &stepRunner{controller: c, state: state, environment: environment}, rows: shard.RowSet{state.Code.DataSlots: blocks}}
+	runner := newTestRunner(t, &testTerm{storage: shardclient.New(leader.Client)})
+	runner.state, runner.environment = state, environment
+	runner.index.backoffs.setBackoff(state.ID, time.Second, environment.Map, failure)
+	current := &volumeBuild{stepRunner: runner, rows: shard.RowSet{state.Code.DataSlots: blocks}}
 	require.Empty(t, current.selectSkippedRows(t.Context()), "the failure is not persistent")
 	failure.isPersistent = true
 	require.Equal(t, blocks, current.selectSkippedRows(t.Context()), "no builder reaches the excluded node")

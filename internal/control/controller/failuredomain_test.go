@@ -53,9 +53,9 @@ func TestRowMoveCommitsOnlyToADestinationWithinTheFailureDomain(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		clusterMap := newRandomCohortMap(random)
 		require.Equal(t, placement.RackDomain, clusterMap.FailureDomain)
-		sources := sourceVolumes{1: {Profile: erasure.Profile{DataCount: 3 << random.IntN(3), ParityCount: 3}}}
-		a := newClientAllocator(clusterMap)
-		a.sourceProfile = sources.combineProfiles()
+		sourceProfile := erasure.Profile{DataCount: 3 << random.IntN(3), ParityCount: 3}
+		a := newClientSelector(clusterMap)
+		a.sourceProfile = sourceProfile
 		profile, nodes, err := a.placeVolume(seed)
 		require.NoError(t, err, "seed %d", seed)
 		destination := &metadata.Volume{Code: clusterMap.Settings.Code, Profile: profile}
@@ -65,13 +65,13 @@ func TestRowMoveCommitsOnlyToADestinationWithinTheFailureDomain(t *testing.T) {
 		}
 		destination.SortShards()
 		require.LessOrEqual(t, countMaxRackChunks(clusterMap, destination), 3, "seed %d", seed)
-		require.NoError(t, sources.checkDestination(clusterMap, destination), "seed %d", seed)
+		require.NoError(t, checkDestination(clusterMap, sourceProfile, destination), "seed %d", seed)
 
 		// A rack is confirmed while the row is being copied.
 		rack := clusterMap.Nodes[nodes[random.IntN(len(nodes))]].Rack
 		confirmed := clusterMap.PreviewNodes([]topology.NodeID{nodes[0]}, func(node *cluster.Node) { node.Rack = rack })
 		if countMaxRackChunks(confirmed, destination) > 3 {
-			require.ErrorIs(t, sources.checkDestination(confirmed, destination), errDestinationOutdated, "seed %d", seed)
+			require.ErrorIs(t, checkDestination(confirmed, sourceProfile, destination), errDestinationOutdated, "seed %d", seed)
 			refusedCount++
 		}
 	}

@@ -9,8 +9,9 @@ import (
 	"time"
 
 	"restripe/internal/base/clock"
+	"restripe/internal/cluster/mapclient"
 	"restripe/internal/metadata"
-	"restripe/internal/shard"
+	"restripe/internal/storage/shardclient"
 	"restripe/internal/tablet"
 )
 
@@ -23,24 +24,75 @@ const (
 	markerInterval          = 10 * time.Minute
 )
 
-// collectGarbage frees deleted data after the garbage delay, or at once on an administrator's request.
-func (c *controller) collectGarbage(ctx context.Context) {
+// collectorDependencies are what a collector reads and notifies.
+type collectorDependencies struct {
+	leader  *tablet.Leader
+	cluster *mapclient.Client
+	storage *shardclient.Client
+	lineage *lineageKeeper
+	index   *volumeIndex
+}
+
+// garbageCollector frees the rows of one tablet's deleted contents for one term of leadership.
+type garbageCollector struct {
+	collectorDependencies
+	startedAt   time.Time
+	collections collectionQueue
+	deliveries  deliverer
+	// garbageMutex serializes freeGarbage.
+	garbageMutex sync.Mutex
+	announcer    moveAnnouncer
+}
+
+// newGarbageCollector must be called at the start of the term, from which it delays the expiry of leases.
+func newGarbageCollector(dependencies collectorDependencies) *garbageCollector {
+	return &garbageCollector{collectorDependencies: dependencies, startedAt: time.Now()}
+}
+
+// runCollection collects garbage, delivers the outbox and applies lifecycle rules until ctx ends.
+func (collector *garbageCollector) runCollection(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
-	tasks.Go(func() { c.collections.acceptRequests(ctx, c.cluster, c.leader, c.prepareCollection) })
+	tasks.Go(func() { collector.deliveries.runDeliveries(ctx, collector.newOutbox()) })
+	tasks.Go(func() { collector.applyLifecycle(ctx) })
+	collector.collectGarbage(ctx)
+}
+
+// getCollectedRequest returns the latest request whose garbage has been freed, or nil.
+func (collector *garbageCollector) getCollectedRequest() *collectionRequest {
+	return collector.collections.collected.Load()
+}
+
+// getRequestSignal returns the signal that follows each change of getCollectedRequest.
+func (collector *garbageCollector) getRequestSignal() *clock.Signal {
+	return &collector.collections.changed
+}
+
+// getOutboxBacklog describes the messages that the latest delivery has left.
+func (collector *garbageCollector) getOutboxBacklog() OutboxBacklog {
+	return collector.deliveries.getBacklog()
+}
+
+// collectGarbage frees deleted data after the garbage delay, or at once on an administrator's request.
+func (collector *garbageCollector) collectGarbage(ctx context.Context) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() {
+		collector.collections.acceptRequests(ctx, collector.cluster, collector.leader, collector.prepareCollection)
+	})
 	// Markers need the root tablet, which must not delay the rest.
-	tasks.Go(func() { clock.RunPeriodically(ctx, "collect bucket markers", markerInterval, c.collectMarkers) })
+	tasks.Go(func() { clock.RunPeriodically(ctx, "collect bucket markers", markerInterval, collector.collectMarkers) })
 	var collectedAt, expiredAt time.Time
 	// served is the request that this leader has been serving since the cluster time servedSince. Later requests wait
 	// for it, because each has to await a renewal of the pins.
 	var served *collectionRequest
 	var servedSince time.Time
 	clock.RunPeriodically(ctx, "collect garbage", collectionCheckInterval, func(ctx context.Context) (err error) {
-		c.collections.changed.WaitUntil(ctx, time.Until(collectedAt.Add(collectionInterval)), func() bool {
-			return served != nil || c.collections.getPendingRequest() != nil
+		collector.collections.changed.WaitUntil(ctx, time.Until(collectedAt.Add(collectionInterval)), func() bool {
+			return served != nil || collector.collections.getPendingRequest() != nil
 		})
-		if pending := c.collections.getPendingRequest(); served == nil && pending != nil {
-			if servedSince, err = c.leader.GetConfirmedTime(ctx); err != nil {
+		if pending := collector.collections.getPendingRequest(); served == nil && pending != nil {
+			if servedSince, err = collector.leader.GetConfirmedTime(ctx); err != nil {
 				return err
 			}
 			served = pending
@@ -50,17 +102,17 @@ func (c *controller) collectGarbage(ctx context.Context) {
 			return nil
 		}
 		collectedAt = now
-		cutoffs := c.getCutoffs()
+		cutoffs := collector.getCutoffs()
 		if now.Sub(expiredAt) > expiryInterval {
-			if err := expireRecords(ctx, c.leader, cutoffs); err != nil {
+			if err := expireRecords(ctx, collector.leader, cutoffs); err != nil {
 				return err
 			}
 			expiredAt = now
 		}
 		if served == nil {
-			return c.freeGarbage(ctx, cutoffs)
+			return collector.freeGarbage(ctx, cutoffs)
 		}
-		isFinished, err := c.serveCollection(ctx, served, servedSince)
+		isFinished, err := collector.serveCollection(ctx, served, servedSince)
 		if isFinished {
 			served = nil
 		}
@@ -68,14 +120,14 @@ func (c *controller) collectGarbage(ctx context.Context) {
 	})
 }
 
-func (c *controller) collectMarkers(ctx context.Context) error {
-	return metadata.CollectMarkers(ctx, c.leader, c.cluster.Router)
+func (collector *garbageCollector) collectMarkers(ctx context.Context) error {
+	return metadata.CollectMarkers(ctx, collector.leader, collector.cluster.Router)
 }
 
-func (c *controller) getCutoffs() metadata.Cutoffs {
-	settings, now := c.cluster.GetMap().Settings, c.leader.GetClock().GetTime()
+func (collector *garbageCollector) getCutoffs() metadata.Cutoffs {
+	settings, now := collector.cluster.GetMap().Settings, collector.leader.GetClock().GetTime()
 	return metadata.Cutoffs{
-		Garbage: now.Add(-settings.GarbageDelay), Upload: now.Add(-settings.UploadExpiry), Lease: c.getLeaseCutoff(),
+		Garbage: now.Add(-settings.GarbageDelay), Upload: now.Add(-settings.UploadExpiry), Lease: collector.getLeaseCutoff(),
 	}
 }
 
@@ -88,83 +140,75 @@ func expireRecords(ctx context.Context, leader *tablet.Leader, cutoffs metadata.
 }
 
 // prepareCollection turns what has expired into garbage. It first corrects the time of a leader that was suspended.
-func (c *controller) prepareCollection(ctx context.Context) error {
-	if _, err := c.leader.GetConfirmedTime(ctx); err != nil {
+func (collector *garbageCollector) prepareCollection(ctx context.Context) error {
+	if _, err := collector.leader.GetConfirmedTime(ctx); err != nil {
 		return err
 	}
-	if err := c.collectMarkers(ctx); err != nil {
+	if err := collector.collectMarkers(ctx); err != nil {
 		return err
 	}
-	return expireRecords(ctx, c.leader, c.getCutoffs())
+	return expireRecords(ctx, collector.leader, collector.getCutoffs())
 }
 
 // serveCollection frees the garbage below the index of request. It is finished once every entry that remains has a
 // reader after the cluster time since, and every unfinished body a writer.
-func (c *controller) serveCollection(
+func (collector *garbageCollector) serveCollection(
 	ctx context.Context, request *collectionRequest, since time.Time,
 ) (isFinished bool, err error) {
-	cutoffs := c.getCutoffs()
+	cutoffs := collector.getCutoffs()
 	cutoffs.Index = request.index
-	if err := metadata.ExpireBodies(ctx, c.leader, cutoffs.Lease); err != nil {
+	if err := metadata.ExpireBodies(ctx, collector.leader, cutoffs.Lease); err != nil {
 		return false, err
 	}
 	// The bodies that have ended by this read are in the queue.
-	hasBody, err := tablet.View(ctx, c.leader, func(reader tablet.Reader) (bool, error) {
+	hasBody, err := tablet.View(ctx, collector.leader, func(reader tablet.Reader) (bool, error) {
 		return metadata.HasBodyWithoutWriter(reader, request.index, since)
 	})
 	if err != nil {
 		return false, err
 	}
-	if err := c.freeGarbage(ctx, cutoffs); err != nil {
+	if err := collector.freeGarbage(ctx, cutoffs); err != nil {
 		return false, err
 	}
-	if err := c.leader.WaitForReleases(ctx); err != nil {
+	if err := collector.leader.WaitForReleases(ctx); err != nil {
 		return false, err
 	}
-	hasGarbage, err := metadata.HasGarbageWithoutReader(ctx, c.leader, request.index, since)
+	hasGarbage, err := metadata.HasGarbageWithoutReader(ctx, collector.leader, request.index, since)
 	if err != nil || hasGarbage || hasBody {
 		return false, errors.Join(err, clock.Sleep(ctx, pinCheckInterval))
 	}
-	err = c.collections.markCollected(ctx, c.leader, request)
+	err = collector.collections.markCollected(ctx, collector.leader, request)
 	return err == nil, err
 }
 
 // getLeaseCutoff expires no lease early in a term, because holders could not renew during the election.
-func (c *controller) getLeaseCutoff() time.Time {
-	if time.Since(c.startedAt) <= metadata.LeaseDuration {
+func (collector *garbageCollector) getLeaseCutoff() time.Time {
+	if time.Since(collector.startedAt) <= metadata.LeaseDuration {
 		return time.Time{}
 	}
-	return c.leader.GetClock().GetTime()
+	return collector.leader.GetClock().GetTime()
 }
 
 // freeGarbage frees the unpinned garbage, old copies included, that cutoffs select. When it returns, the index
 // knows of all that has been freed, also by a concurrent call.
-func (c *controller) freeGarbage(ctx context.Context, cutoffs metadata.Cutoffs) error {
-	c.garbageMutex.Lock()
-	defer c.garbageMutex.Unlock()
-	if err := c.announceMoves(ctx, cutoffs); err != nil {
+func (collector *garbageCollector) freeGarbage(ctx context.Context, cutoffs metadata.Cutoffs) error {
+	collector.garbageMutex.Lock()
+	defer collector.garbageMutex.Unlock()
+	if err := collector.announceMoves(ctx, cutoffs); err != nil {
 		return err
 	}
-	volumes, err := metadata.CollectGarbage(ctx, c.leader, cutoffs)
-	c.noteChanges(slices.Collect(maps.Keys(volumes))...)
+	volumes, err := metadata.CollectGarbage(ctx, collector.leader, cutoffs)
+	collector.index.noteChanges(slices.Collect(maps.Keys(volumes))...)
 	return err
 }
 
-// noteChanges follows a commit that may have made a step of the volumes due.
-func (c *controller) noteChanges(ids ...shard.VolumeID) {
-	if len(ids) > 0 {
-		c.index.markChanged(ids...)
-		c.wakeScheduler()
-	}
-}
-
 // applyLifecycle runs the daily pass of each bucket's lifecycle rules, and the pass that follows a change of the rules.
-func (c *controller) applyLifecycle(ctx context.Context) {
+func (collector *garbageCollector) applyLifecycle(ctx context.Context) {
 	clock.RunPeriodically(ctx, "apply lifecycle rules", lifecycleInterval, func(ctx context.Context) error {
 		// Rules may have been removed, and versions locked, since the backup.
-		if c.cluster.GetMap().Restore.HasQuarantine {
+		if collector.cluster.GetMap().Restore.HasQuarantine {
 			return nil
 		}
-		return metadata.ApplyLifecycle(ctx, c.leader, c.leader.GetClock().GetTime)
+		return metadata.ApplyLifecycle(ctx, collector.leader, collector.leader.GetClock().GetTime)
 	})
 }

@@ -4,13 +4,13 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"slices"
+	"runtime"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/base/qos"
+	"restripe/internal/base/budget"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/reconfig"
@@ -26,9 +26,9 @@ const (
 	cohortCount = 3
 )
 
-// newTestIndex returns a decided index of sealed 12+3 volumes, each in 15 random racks. Node N is in rack N%rackCount.
+// newTestVolumes returns sealed 12+3 volumes, each in 15 random racks. Node N is in rack N%rackCount.
 // One volume in cohortCount+1 spans cohorts.
-func newTestIndex(nodeCount, volumeCount int) *volumeIndex {
+func newTestVolumes(nodeCount, volumeCount int) ([]metadata.VolumeState, planner.Environment) {
 	code, profile := erasure.Code{DataSlots: 12, ParitySlots: 3, Basis: erasure.Nested}, erasure.Profile{DataCount: 12, ParityCount: 3}
 	delta := cluster.Delta{Version: 1, Config: &cluster.Config{Settings: metadata.Settings{Code: code, DefaultProfile: profile, ScrubInterval: 1000 * time.Hour}}}
 	for id := 1; id <= nodeCount; id++ {
@@ -38,7 +38,8 @@ func newTestIndex(nodeCount, volumeCount int) *volumeIndex {
 			FreeBytes: 1 << 40, RepairFreeBytes: 1 << 40,
 		}})
 	}
-	index, random, now := newVolumeIndex(bulkLimiter{context.Background(), newProcessLimits().budget}), rand.New(rand.NewPCG(1, 1)), time.Now()
+	var states []metadata.VolumeState
+	random, now := rand.New(rand.NewPCG(1, 1)), time.Now()
 	for id := range shard.VolumeID(volumeCount) {
 		state := metadata.VolumeState{Usage: metadata.Usage{LogicalBytes: 12 << 20, BlocksByUsedSlots: map[int]int64{12: 256}}}
 		state.Volume = metadata.Volume{ID: id, Code: code, Profile: profile, IsSealed: true, Verified: metadata.ScrubMark{Time: now}}
@@ -54,10 +55,9 @@ func newTestIndex(nodeCount, volumeCount int) *volumeIndex {
 			state.Shards = append(state.Shards, metadata.Shard{Number: state.ShardCount, Role: role, Node: node, AuditedEpoch: 1, IsTrimmed: true})
 			state.ShardCount++
 		}
-		index.entries[id] = &indexEntry{state: state}
+		states = append(states, state)
 	}
-	index.updateDecisions(planner.Environment{Map: (&cluster.Map{}).ApplyDelta(delta), Now: now}, nil)
-	return index
+	return states, planner.Environment{Map: (&cluster.Map{}).ApplyDelta(delta), Now: now}
 }
 
 func newRackEnvironment(environment planner.Environment, rack string, state cluster.NodeState) planner.Environment {
@@ -105,29 +105,17 @@ func TestCachedDecisionsEqualFreshOnes(t *testing.T) {
 	}
 }
 
-func TestMostEndangeredVolumesAreRepairedFirst(t *testing.T) {
-	index := newTestIndex(3*rackCount, 100)
-	index.updateDecisions(newRackEnvironment(newRackEnvironment(index.environment, "0", cluster.NodeLost), "1", cluster.NodeLost), nil)
-	var tolerances []int
-	for _, entry := range index.listRunnable() {
-		require.Equal(t, qos.ClassRepair, entry.step.Class)
-		tolerances = append(tolerances, entry.layout.faultTolerance)
-	}
-	require.Equal(t, []int{1, 2}, slices.Compact(tolerances))
-}
-
 // BenchmarkTablet measures one tablet of 1,000 volumes on 4,000 nodes.
 func BenchmarkTablet(b *testing.B) {
 	index := newTestIndex(4000, 1000)
 	healthy := index.environment
 	lost := newRackEnvironment(healthy, "0", cluster.NodeLost)
-	b.Run("queue the repairs of a rack", func(b *testing.B) {
+	b.Run("classify the repairs of a rack", func(b *testing.B) {
 		for b.Loop() {
 			b.StopTimer()
 			index.updateDecisions(healthy, nil)
 			b.StartTimer()
 			index.updateDecisions(lost, nil)
-			index.listRunnable()
 		}
 	})
 	b.Run("decide them with placement", func(b *testing.B) {
@@ -158,7 +146,6 @@ func BenchmarkTablet(b *testing.B) {
 	b.Run("pass", func(b *testing.B) {
 		for b.Loop() {
 			index.updateDecisions(lost, nil)
-			index.listRunnable()
 		}
 	})
 	b.Run("summary", func(b *testing.B) {
@@ -166,8 +153,30 @@ func BenchmarkTablet(b *testing.B) {
 			index.updateDecisions(lost, nil)
 			summary := newSummary()
 			for _, entry := range index.entries {
-				summary.addVolume(entry)
+				entry.addToSummary(&summary)
 			}
 		}
 	})
+}
+
+// newTestIndex returns a decided view of newTestVolumes.
+func newTestIndex(nodeCount, volumeCount int) *indexView {
+	states, environment := newTestVolumes(nodeCount, volumeCount)
+	view := newIndexView(context.Background(), newTestBudget())
+	for _, state := range states {
+		view.entries[state.ID] = &indexEntry{state: state}
+	}
+	view.updateDecisions(environment, nil)
+	return view
+}
+
+// newTestMap returns the map of newTestVolumes.
+func newTestMap(nodeCount int) *cluster.Map {
+	_, environment := newTestVolumes(nodeCount, 0)
+	return environment.Map
+}
+
+// newTestBudget returns the budget of a process.
+func newTestBudget() *budget.ControlBudget {
+	return budget.NewControlBudget(runtime.GOMAXPROCS(0), &budget.ProcessDelayMeter{})
 }

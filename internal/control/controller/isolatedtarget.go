@@ -51,9 +51,9 @@ func (runner *stepRunner) reserveOrReplaceTargets(ctx context.Context) (replacem
 
 // cancelOnTargetFailure calls cancel once one of targets that is up in decidedIn is no longer up. It returns when ctx ends.
 // interruptStaleSteps exempts a Build step, which follows the map itself only after its reservations.
-func (c *controller) cancelOnTargetFailure(ctx context.Context, cancel context.CancelFunc, decidedIn *cluster.Map, targets []metadata.Shard) {
+func (runner *stepRunner) cancelOnTargetFailure(ctx context.Context, cancel context.CancelFunc, decidedIn *cluster.Map, targets []metadata.Shard) {
 	for ctx.Err() == nil {
-		clusterMap, changed := c.cluster.WatchMap()
+		clusterMap, changed := runner.cluster.WatchMap()
 		for _, entry := range targets {
 			if decidedIn.Nodes[entry.Node].GetShardState() == cluster.NodeUp && clusterMap.Nodes[entry.Node].GetShardState() != cluster.NodeUp {
 				cancel()
@@ -119,12 +119,12 @@ func (current *volumeBuild) watchTargets(ctx context.Context, checks *sync.WaitG
 }
 
 // hasSlowDisk returns false only once ctx has ended.
-func (c *controller) hasSlowDisk(ctx context.Context, peer topology.Peer) bool {
+func (runner *stepRunner) hasSlowDisk(ctx context.Context, peer topology.Peer) bool {
 	for sampleCount, slowCount := 0, 0; 2*slowCount < max(sampleCount, diskSampleCount); sampleCount++ {
 		if clock.Sleep(ctx, diskSampleInterval) != nil {
 			return false
 		}
-		if c.cluster.RPC.GetDiskDelay(qos.WithClass(ctx, qos.ClassControl), peer) >= diskSampleInterval {
+		if runner.cluster.RPC.GetDiskDelay(qos.WithClass(ctx, qos.ClassControl), peer) >= diskSampleInterval {
 			slowCount++
 		}
 	}

@@ -30,7 +30,7 @@ func TestRepairReportsATargetThatCannotReachItsSources(t *testing.T) {
 		layout.Targets = append(layout.Targets, storage.Location{Peer: target.Peer})
 	}
 	leader := rpctest.StartEndpoint(t, credentials, topology.Peer{ID: 3})
-	current := &volumeBuild{stepRunner: &stepRunner{controller: &controller{Service: &Service{storage: shardclient.New(leader.Client)}}}}
+	current := &volumeBuild{stepRunner: newTestRunner(t, &testTerm{storage: shardclient.New(leader.Client)})}
 	current.state.Operation = &metadata.Operation{Class: qos.ClassRepair}
 	current.layout.Store(layout)
 
@@ -60,8 +60,8 @@ func TestTargetDiskIsSlowOnceHalfOfAllSamplesAre(t *testing.T) {
 	})
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
-	c := &controller{Service: &Service{cluster: &mapclient.Client{RPC: leader.Client}}}
-	require.True(t, c.hasSlowDisk(ctx, target.Peer))
+	runner := newTestRunner(t, &testTerm{cluster: &mapclient.Client{RPC: leader.Client}})
+	require.True(t, runner.hasSlowDisk(ctx, target.Peer))
 	require.GreaterOrEqual(t, sampleCount.Load(), int64(2*fastSampleCount))
 }
 
@@ -71,8 +71,9 @@ func TestRepairReportsASlowTargetRepeatedly(t *testing.T) {
 	credentials := rpctest.NewCredentials(t)
 	target, leader := rpctest.StartEndpoint(t, credentials, topology.Peer{ID: 1}), rpctest.StartEndpoint(t, credentials, topology.Peer{ID: 2})
 	target.Server.SetDiskStatusSource(func() rpc.DiskStatus { return rpc.DiskStatus{Delay: diskSampleInterval} })
-	service := &Service{storage: shardclient.New(leader.Client), cluster: &mapclient.Client{RPC: leader.Client}}
-	current := &volumeBuild{stepRunner: &stepRunner{controller: &controller{Service: service}, followsBegin: true}}
+	term := &testTerm{storage: shardclient.New(leader.Client), cluster: &mapclient.Client{RPC: leader.Client}}
+	current := &volumeBuild{stepRunner: newTestRunner(t, term)}
+	current.followsBegin = true
 	current.state.Operation = &metadata.Operation{Class: qos.ClassRepair}
 	current.layout.Store(&storage.BuildLayout{Targets: []storage.Location{{Peer: target.Peer}}})
 

@@ -6,10 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/cluster"
-	"restripe/internal/cluster/mapclient"
 	"restripe/internal/control/planner"
 	"restripe/internal/metadata"
-	"restripe/internal/tablet/tablettest"
 )
 
 func TestCollectionBacklogOmitsDestinationOfLaterRequest(t *testing.T) {
@@ -37,13 +35,7 @@ func TestCollectionAwaitsOnlyTheVolumesThatMayHoldItsGarbage(t *testing.T) {
 	for name, test := range tests {
 		t.Run(name, func(t *testing.T) {
 			index := newTestIndex(rackCount*cohortCount, 1)
-			c := &controller{Service: NewService(1, mapclient.New(nil, nil)), index: index}
-			c.leader = tablettest.StartLeader(t)
-			c.mover = newMover(c)
-			_, err := c.leader.GetConfirmedTime(t.Context())
-			require.NoError(t, err)
-			clusterMap, entry := c.cluster.GetMap(), index.entries[0]
-			*clusterMap = *index.environment.Map
+			clusterMap, entry := index.environment.Map, index.entries[0]
 			entry.state.CreationCollectionEpoch = 1
 			setShard := func(epoch uint64, isUntrimmed, isNodeDown bool) {
 				node := clusterMap.Nodes[entry.state.Shards[0].Node]
@@ -51,20 +43,17 @@ func TestCollectionAwaitsOnlyTheVolumesThatMayHoldItsGarbage(t *testing.T) {
 				clusterMap.Nodes[node.ID], clusterMap.CollectionEpoch = node, epoch
 				entry.updateReclaimedEpoch(index.scheduledEpoch)
 				entry.state.Shards[0].IsTrimmed, entry.layout = !isUntrimmed, nil
+				index.updateDecisions(index.environment, nil)
 			}
 			setShard(1, test.isUntrimmed, test.isNodeDown)
-			require.NoError(t, c.mover.finishRequest(t.Context(), 1))
+			index.markScheduled(1)
 			setShard(2, true, false)
 
-			summary, err := c.getSummary(t.Context(), SummaryRequest{CollectionEpoch: 1})
-			require.NoError(t, err)
 			require.Equal(t, planner.Audit, entry.step.Action)
-			require.Equal(t, test.expectedCount, summary.Collection.VolumeCount)
+			require.Equal(t, test.expectedCount, index.getCollectionBacklog(1).VolumeCount)
 
-			require.NoError(t, c.mover.finishRequest(t.Context(), 2))
-			summary, err = c.getSummary(t.Context(), SummaryRequest{CollectionEpoch: 2})
-			require.NoError(t, err)
-			require.Equal(t, 1, summary.Collection.VolumeCount)
+			index.markScheduled(2)
+			require.Equal(t, 1, index.getCollectionBacklog(2).VolumeCount)
 		})
 	}
 }

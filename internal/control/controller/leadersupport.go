@@ -4,6 +4,8 @@ import (
 	"context"
 
 	"restripe/internal/base/budget"
+	"restripe/internal/cluster"
+	"restripe/internal/metadata"
 	"restripe/internal/tablet"
 )
 
@@ -18,5 +20,12 @@ func (service *Service) ConfirmLineage(ctx context.Context, leader *tablet.Leade
 
 // WithControlBudget makes the scans of other background work share the budget of the controllers.
 func (service *Service) WithControlBudget(ctx context.Context) context.Context {
-	return budget.WithControlBudget(ctx, service.limits.budget)
+	return budget.WithControlBudget(ctx, service.budget)
+}
+
+// IsExtentGone is the metadata.GoneExtentCheck of clusterMap.
+func (service *Service) IsExtentGone(
+	clusterMap *cluster.Map, volume *metadata.Volume, extent metadata.Extent,
+) (isGone, mayRecover bool) {
+	return checkExtentLoss(service.storage, clusterMap, volume, extent)
 }

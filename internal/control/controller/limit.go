@@ -2,7 +2,6 @@ package controller
 
 import (
 	"context"
-	"runtime"
 
 	"restripe/internal/base/budget"
 	"restripe/internal/base/qos"
@@ -21,16 +20,16 @@ type processLimits struct {
 	repairRamp, otherRamp *buildRamp
 }
 
-func newProcessLimits() processLimits {
-	coreCount := runtime.GOMAXPROCS(0)
-	return processLimits{
-		budget:      budget.NewControlBudget(coreCount, &budget.ProcessDelayMeter{}),
+// newProcessLimits returns the limits of a process with coreCount cores.
+func newProcessLimits(controlBudget *budget.ControlBudget, coreCount int) *processLimits {
+	return &processLimits{
+		budget:      controlBudget,
 		waveFanOuts: newFanOutPacer(), repairRamp: newBuildRamp(coreCount), otherRamp: newBuildRamp(coreCount),
 	}
 }
 
 // waitForStep returns once a worker of class may decide and run its next step.
-func (limits processLimits) waitForStep(ctx context.Context, class qos.Class) error {
+func (limits *processLimits) waitForStep(ctx context.Context, class qos.Class) error {
 	if class == qos.ClassRepair {
 		return limits.budget.WaitForTurn(ctx, budget.RepairWork)
 	}
@@ -52,16 +51,16 @@ func isSealBeforeSplit(step planner.Step, clusterMap *cluster.Map) bool {
 }
 
 // selectPacer returns the wait that precedes step, or nil.
-func (c *controller) selectPacer(step planner.Step, clusterMap *cluster.Map) func(context.Context) error {
+func (converter *volumeConverter) selectPacer(step planner.Step, clusterMap *cluster.Map) func(context.Context) error {
 	switch {
 	case isPaced(step, clusterMap):
-		speedup := getFanOutSpeedup(clusterMap, c.shares.getFraction(workKind(step.Class)))
+		speedup := getFanOutSpeedup(clusterMap, converter.shares.getFraction(workKind(step.Class)))
 		if isSealBeforeSplit(step, clusterMap) {
 			speedup = maxFanOutSpeedup
 		}
-		return func(ctx context.Context) error { return c.limits.waveFanOuts.waitForTurn(ctx, speedup) }
+		return func(ctx context.Context) error { return converter.limits.waveFanOuts.waitForTurn(ctx, speedup) }
 	case beginsCappedBuild(step, clusterMap):
-		return c.limits.selectRamp(step).waitForTurn
+		return converter.limits.selectRamp(step).waitForTurn
 	}
 	return nil
 }
@@ -77,7 +76,7 @@ func (limiter bulkLimiter) runBulkWork(work func()) {
 	_ = limiter.budget.RunComputation(limiter.term, 1, func(int) { work() })
 }
 
-func (limiter bulkLimiter) visitEntries(entries []*indexEntry, visit func(*indexEntry)) {
+func (limiter bulkLimiter) runBulkVisit(entries []*indexEntry, visit func(*indexEntry)) {
 	if len(entries) >= bulkVolumeCount {
 		_ = limiter.budget.RunComputation(limiter.term, len(entries), func(index int) { visit(entries[index]) })
 		return

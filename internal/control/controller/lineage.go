@@ -8,9 +8,11 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"restripe/internal/base/coalesce"
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/mapclient"
 	"restripe/internal/metadata"
 	"restripe/internal/storage"
 	"restripe/internal/tablet"
@@ -65,7 +67,28 @@ func ReadLineage(reader tablet.Reader, epoch metadata.RestoreEpoch) (storage.Lin
 	return lineage, err
 }
 
-var replacedBytesKey = finishedRequestTable.NewKey([]byte("replaced"))
+// counterTable holds the counters whose sum is storage.Lineage.MovedBytes. The records of collection requests share
+// its prefix.
+const counterTable table.Table[uint64] = 'i'
+
+var (
+	packedBytesKey    = counterTable.NewKey([]byte("packed"))
+	compactedBytesKey = counterTable.NewKey([]byte("compacted"))
+	replacedBytesKey  = counterTable.NewKey([]byte("replaced"))
+)
+
+// recordMovedRows belongs in the transaction that commits a move out of small rows (packedBytes) or other rows.
+func recordMovedRows(transaction *tablet.Transaction, packedBytes, compactedBytes int64) {
+	transaction.Add(packedBytesKey, packedBytes)
+	transaction.Add(compactedBytesKey, compactedBytes)
+}
+
+// readMovedRows returns the sums of recordMovedRows since the tablet was created.
+func readMovedRows(reader tablet.Reader) (packedBytes, compactedBytes int64, err error) {
+	packed, _, packedErr := reader.Get(packedBytesKey)
+	compacted, _, compactedErr := reader.Get(compactedBytesKey)
+	return tablet.DecodeCounter(packed), tablet.DecodeCounter(compacted), errors.Join(packedErr, compactedErr)
+}
 
 // recordReplacedDataShards belongs in the transaction that swaps the record of state for next, which may be nil. It omits parity:
 // a record that has lost only changes of parity still lists every data shard, from which a repair rebuilds its parity.
@@ -84,6 +107,22 @@ func recordReplacedDataShards(transaction *tablet.Transaction, state *metadata.V
 	}
 }
 
+// lineageConfirmer batches the claims of all leaders of a process.
+type lineageConfirmer struct {
+	cluster *mapclient.Client
+	claims  coalesce.Batcher[*lineageKeeper, LineageConfirmation]
+}
+
+// newLineageConfirmer returns a confirmer that calls the root through client.
+func newLineageConfirmer(client *mapclient.Client) *lineageConfirmer {
+	return &lineageConfirmer{cluster: client}
+}
+
+// newKeeper returns the keeper of one term of leadership.
+func (confirmer *lineageConfirmer) newKeeper(leader *tablet.Leader) *lineageKeeper {
+	return &lineageKeeper{confirmer: confirmer, leader: leader}
+}
+
 // lineageKeeper proves for one leader that its group has not been superseded.
 //
 // A linearizable read shows only that a quorum of the members that the leader knows agrees, and former members can form
@@ -91,8 +130,8 @@ func recordReplacedDataShards(transaction *tablet.Transaction, state *metadata.V
 // confirmation by the root, and the storage node's check of that root. What the real group has committed as dead stays dead
 // until a restore, so a confirmed call is harmless however late it arrives.
 type lineageKeeper struct {
-	service *Service
-	leader  *tablet.Leader
+	confirmer *lineageConfirmer
+	leader    *tablet.Leader
 	// lineage is committed, and includes every token that this leader has shown to the root.
 	lineage atomic.Pointer[storage.Lineage]
 	// refreshMutex orders the changes of lineage.
@@ -113,7 +152,7 @@ func (keeper *lineageKeeper) loadLineage(ctx context.Context, epoch metadata.Res
 	if err != nil {
 		return err
 	}
-	head, client := confirmation.Heads[keeper.leader.GetID()], keeper.service.cluster
+	head, client := confirmation.Heads[keeper.leader.GetID()], keeper.confirmer.cluster
 	if !lineage.HasLostMoves(head) {
 		return nil
 	}
@@ -191,8 +230,8 @@ func (keeper *lineageKeeper) submitCurrentClaim(ctx context.Context) (LineageCon
 
 // submitClaim fails unless the root accepts lineage. The leaders of a process share one call at a time.
 func (keeper *lineageKeeper) submitClaim(ctx context.Context) (LineageConfirmation, error) {
-	id, client := keeper.leader.GetID(), keeper.service.cluster
-	confirmation, err := keeper.service.confirmations.SubmitRequest(ctx, keeper, func(ctx context.Context, keepers []*lineageKeeper) (LineageConfirmation, error) {
+	id, client := keeper.leader.GetID(), keeper.confirmer.cluster
+	confirmation, err := keeper.confirmer.claims.SubmitRequest(ctx, keeper, func(ctx context.Context, keepers []*lineageKeeper) (LineageConfirmation, error) {
 		var claims []LineageClaim
 		for index, member := range keepers {
 			if !slices.Contains(keepers[:index], member) {

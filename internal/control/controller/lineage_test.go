@@ -12,27 +12,19 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/mapclient"
-	"restripe/internal/control/planner"
+	"restripe/internal/config"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
 	"restripe/internal/rpc/rpctest"
 	"restripe/internal/shard"
 	"restripe/internal/storage"
+	"restripe/internal/storage/shardclient"
 	"restripe/internal/storage/shardservice"
 	"restripe/internal/storage/shardstore"
 	"restripe/internal/storage/shardstore/memfs"
 	"restripe/internal/tablet"
-	"restripe/internal/tablet/table"
 	"restripe/internal/tablet/tablettest"
 )
-
-// stubRoot answers ConfirmLineages with head for tablet 1, and fails while head is nil.
-type stubRoot struct {
-	head         atomic.Pointer[storage.Lineage]
-	callCount    atomic.Int32
-	hasLostMoves atomic.Bool
-	delta        atomic.Pointer[cluster.Delta]
-}
 
 func (root *stubRoot) getDelta(context.Context, *tablet.Leader, tablet.RequestID, uint64) (cluster.Delta, error) {
 	if delta := root.delta.Load(); delta != nil {
@@ -50,8 +42,24 @@ func (root *stubRoot) confirmLineages(context.Context, *tablet.Leader, tablet.Re
 	return LineageConfirmation{Heads: map[tablet.ID]storage.Lineage{1: *head}, HasLostMoves: root.hasLostMoves.Load()}, nil
 }
 
-// startConfirmedController returns the controller of a new tablet, and the endpoint of its root.
-func startConfirmedController(t *testing.T, root *stubRoot) (*controller, *rpctest.Endpoint) {
+// testTerm is what the components of one term of leadership share.
+type testTerm struct {
+	leader  *tablet.Leader
+	cluster *mapclient.Client
+	storage *shardclient.Client
+	lineage *lineageKeeper
+}
+
+// stubRoot answers ConfirmLineages with head for tablet 1, and fails while head is nil.
+type stubRoot struct {
+	head         atomic.Pointer[storage.Lineage]
+	callCount    atomic.Int32
+	hasLostMoves atomic.Bool
+	delta        atomic.Pointer[cluster.Delta]
+}
+
+// startConfirmedTerm returns the term of a new tablet's leader, and the endpoint of its root.
+func startConfirmedTerm(t *testing.T, root *stubRoot) (*testTerm, *rpctest.Endpoint) {
 	endpoint := rpctest.StartEndpoint(t, rpctest.NewCredentials(t), topology.Peer{ID: 2})
 	host, err := tablet.OpenHost(tablet.HostOptions{
 		Directory: "metadata", FileSystem: vfs.NewMem(), Self: endpoint.Peer, Server: endpoint.Server, Client: endpoint.Client,
@@ -61,8 +69,9 @@ func startConfirmedController(t *testing.T, root *stubRoot) (*controller, *rpcte
 	ConfirmLineages.Handle(host, root.confirmLineages)
 	mapclient.GetDelta.Handle(host, root.getDelta)
 	require.NoError(t, tablet.Bootstrap(t.Context(), endpoint.Client, metadata.RootTablet, []topology.Peer{endpoint.Peer}))
-	c := &controller{Service: NewService(1, mapclient.New(endpoint.Client, []string{endpoint.Peer.Address})), leader: tablettest.StartLeader(t)}
-	c.lineage = &lineageKeeper{service: c.Service, leader: c.leader}
+	client := mapclient.New(endpoint.Client, []string{endpoint.Peer.Address})
+	c := &testTerm{leader: tablettest.StartLeader(t), cluster: client, storage: shardclient.New(client.RPC)}
+	c.lineage = newLineageConfirmer(client).newKeeper(c.leader)
 	root.head.Store(&storage.Lineage{})
 	require.NoError(t, c.lineage.loadLineage(t.Context(), 0))
 	return c, endpoint
@@ -70,24 +79,26 @@ func startConfirmedController(t *testing.T, root *stubRoot) (*controller, *rpcte
 
 func TestLineageGrowsOnlyWithTheMembership(t *testing.T) {
 	root := &stubRoot{}
-	c, _ := startConfirmedController(t, root)
+	c, _ := startConfirmedTerm(t, root)
 	before, after := []topology.Peer{{ID: 1}}, []topology.Peer{{ID: 2}}
 	for _, step := range [][2][]topology.Peer{{before, before}, {before, before}, {before, after}, {before, after}, {after, after}} {
 		require.NoError(t, c.lineage.extendLineage(t.Context(), step[0], step[1]))
 	}
-	require.Len(t, c.lineage.lineage.Load().Tokens, 3)
+	require.Len(t, readTestLineage(t, c.leader).Tokens, 3)
 	require.EqualValues(t, 1+3, root.callCount.Load())
 
-	successor := &lineageKeeper{service: c.Service, leader: c.leader}
+	lineage, successor := readTestLineage(t, c.leader), newLineageConfirmer(c.cluster).newKeeper(c.leader)
+	// The root now refuses any claim that lacks one of the tokens.
+	root.head.Store(new(lineage.GetHead()))
 	require.NoError(t, successor.loadLineage(t.Context(), 0))
 	require.NoError(t, successor.extendLineage(t.Context(), after, after))
-	require.Equal(t, c.lineage.lineage.Load(), successor.lineage.Load())
+	require.Equal(t, lineage, readTestLineage(t, c.leader))
 }
 
 // The leader was confirmed at its start, as one is that has since been paused and replaced. The node accepts its root.
 func TestUnconfirmedLeaderDestroysNothing(t *testing.T) {
 	root := &stubRoot{}
-	c, endpoint := startConfirmedController(t, root)
+	c, endpoint := startConfirmedTerm(t, root)
 	store, err := shardstore.Open(shardstore.Options{Directory: "shards", FileSystem: memfs.New()})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, store.Close()) })
@@ -108,10 +119,10 @@ func TestUnconfirmedLeaderDestroysNothing(t *testing.T) {
 	buffer.SetDataTags(id.Volume, id.Role, blocks)
 	require.NoError(t, c.storage.WriteShards(t.Context(), endpoint.Peer, []shard.ID{id}, blocks, []shard.Buffer{buffer}))
 	node := cluster.Node{NodeInfo: cluster.NodeInfo{ID: endpoint.Peer.ID, Address: endpoint.Peer.Address}, State: cluster.NodeUp}
-	runner := &stepRunner{
-		controller: c, state: metadata.VolumeState{VersionedVolume: metadata.VersionedVolume{Volume: volume}}, step: planner.Step{Shards: volume.Shards},
-		environment: planner.Environment{Map: new(cluster.Map).ApplyDelta(cluster.Delta{Nodes: []cluster.Node{node}})},
-	}
+	selector := newOrphanSelector(newSweeperDependencies(c))
+	runner := newTestRunner(t, c)
+	runner.state.Volume, runner.step.Shards = volume, volume.Shards
+	runner.environment.Map = new(cluster.Map).ApplyDelta(cluster.Delta{Nodes: []cluster.Node{node}})
 
 	for expectedError, head := range map[error]*storage.Lineage{storage.ErrObsoleteLeader: {Tokens: []uint64{7}}, errkind.Unavailable: nil} {
 		root.head.Store(head)
@@ -119,7 +130,7 @@ func TestUnconfirmedLeaderDestroysNothing(t *testing.T) {
 		require.ErrorIs(t, err, expectedError)
 		require.ErrorIs(t, runner.punchFreedRows(t.Context()).err, expectedError)
 		require.ErrorIs(t, runner.buildShards(t.Context(), t.Context()).err, expectedError)
-		_, err = c.selectConfirmedOrphans(t.Context(), orphanQuery{Shards: []shard.ID{id}, Nodes: []topology.NodeID{node.ID}})
+		_, err = selector.selectConfirmedOrphans(t.Context(), orphanQuery{Shards: []shard.ID{id}, Nodes: []topology.NodeID{node.ID}})
 		require.ErrorIs(t, err, expectedError)
 		require.ErrorIs(t, c.lineage.extendLineage(t.Context(), []topology.Peer{{ID: 1}}, nil), expectedError)
 		runner.deleteShards(t.Context(), volume.Shards)
@@ -129,7 +140,7 @@ func TestUnconfirmedLeaderDestroysNothing(t *testing.T) {
 	}
 
 	root.head.Store(&storage.Lineage{})
-	_, err = c.selectConfirmedOrphans(t.Context(), orphanQuery{Shards: []shard.ID{id}, Nodes: []topology.NodeID{node.ID}, RootLineage: storage.Lineage{Tokens: []uint64{9}}})
+	_, err = selector.selectConfirmedOrphans(t.Context(), orphanQuery{Shards: []shard.ID{id}, Nodes: []topology.NodeID{node.ID}, RootLineage: storage.Lineage{Tokens: []uint64{9}}})
 	require.ErrorIs(t, err, storage.ErrObsoleteLeader, "the sweep of another root")
 
 	root.hasLostMoves.Store(true)
@@ -137,16 +148,21 @@ func TestUnconfirmedLeaderDestroysNothing(t *testing.T) {
 	require.ErrorContains(t, err, "have been quarantined")
 	require.ErrorContains(t, runner.punchFreedRows(t.Context()).err, "have been quarantined")
 	runner.deleteShards(t.Context(), volume.Shards)
-	quarantinedMap := runner.environment.Map.ApplyDelta(cluster.Delta{Config: &cluster.Config{Restore: cluster.Restore{HasQuarantine: true, HasLostMoves: true}}})
-	c.deleteDroppedShards(t.Context(), quarantinedMap, []table.Row[droppedShard]{{Record: droppedShard{id, node.ID}}})
+	node.Roles = []config.Role{config.RoleStorage}
+	root.delta.Store(&cluster.Delta{Version: 1, Nodes: []cluster.Node{node}, Config: &cluster.Config{
+		FormatVersion: cluster.FormatVersion, Restore: cluster.Restore{HasQuarantine: true, HasLostMoves: true},
+	}})
+	require.NoError(t, metadata.UpdateLocally(t.Context(), c.leader, "", func(transaction *tablet.Transaction) error {
+		recordDroppedShards(transaction, &volume, volume.Shards)
+		return nil
+	}))
+	require.NoError(t, runner.deletions.finishDeletions(t.Context()))
 	allocated, err := store.ListAllocatedRanges(id)
 	require.NoError(t, err)
 	require.Equal(t, blocks, allocated)
-	orphans, err := tablet.View(t.Context(), c.leader, func(reader tablet.Reader) ([]shardFile, error) {
-		return selectOrphans(reader, quarantinedMap, orphanQuery{Shards: []shard.ID{id}, Nodes: []topology.NodeID{node.ID}})
-	})
+	reply, err := selector.selectConfirmedOrphans(t.Context(), orphanQuery{Shards: []shard.ID{id}, Nodes: []topology.NodeID{node.ID}})
 	require.NoError(t, err)
-	require.Empty(t, orphans)
+	require.Empty(t, reply.Orphans)
 
 	root.hasLostMoves.Store(false)
 	runner.deleteShards(t.Context(), volume.Shards)
@@ -157,11 +173,19 @@ func TestUnconfirmedLeaderDestroysNothing(t *testing.T) {
 
 func TestChangeOfMembersEndsWithItsSecondTokenAtTheRoot(t *testing.T) {
 	root := &stubRoot{}
-	c, _ := startConfirmedController(t, root)
+	c, _ := startConfirmedTerm(t, root)
 	desired := []topology.Peer{{ID: 1, Address: "127.0.0.1:1"}}
 	require.NoError(t, c.lineage.extendLineage(t.Context(), c.leader.GetMembership().Peers, desired))
 	callCount := root.callCount.Load()
 	require.NoError(t, c.lineage.changeMembers(t.Context(), desired))
-	require.Len(t, c.lineage.lineage.Load().Tokens, 2)
+	require.Len(t, readTestLineage(t, c.leader).Tokens, 2)
 	require.Equal(t, callCount+1, root.callCount.Load())
+}
+
+func readTestLineage(t *testing.T, leader *tablet.Leader) storage.Lineage {
+	lineage, err := tablet.View(t.Context(), leader, func(reader tablet.Reader) (storage.Lineage, error) {
+		return ReadLineage(reader, 0)
+	})
+	require.NoError(t, err)
+	return lineage
 }

@@ -10,6 +10,7 @@ import (
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/mapclient"
 	"restripe/internal/metadata"
 	"restripe/internal/rpc"
 	"restripe/internal/rpc/health"
@@ -41,41 +42,52 @@ func (service *Service) checkLinks(ctx context.Context, ids []topology.NodeID) (
 	return metadata.Empty{}, ctx.Err()
 }
 
+// linkWatcher works around the broken links between one leader and storage nodes.
+type linkWatcher struct {
+	self    topology.NodeID
+	cluster *mapclient.Client
+	leader  *tablet.Leader
+	// getWorkState reports whether a step is running or postponed, and whether work has failed.
+	getWorkState func() (hasWorkers, hasFailures bool)
+	cancelSteps  func(isSelected func(metadata.Shard) bool)
+}
+
 // watchLinks gives a tablet with work a relay for each storage node that is up, and that this leader has not reached in two
 // consecutive checks. The root cannot always exclude an end of such a link.
 //
 // Reads of blocks are not relayed, so a leader whose work still fails after handoverDelay hands over to a voter that reaches those nodes.
 // That voter may have broken links of its own, so a handover alone could repeat without end.
-func (c *controller) watchLinks(ctx context.Context, relays *rpc.RelayTable) {
+func (watcher *linkWatcher) watchLinks(ctx context.Context, relays *rpc.RelayTable) {
 	var previous []topology.NodeID
 	connectedAt := time.Now()
 	for clock.Sleep(ctx, linkCheckInterval) == nil {
-		current := slices.DeleteFunc(c.cluster.RPC.Health.ListPeers(health.Unreachable, health.Refusing), func(id topology.NodeID) bool {
-			return !c.cluster.GetMap().Nodes[id].IsUpStorage()
+		current := slices.DeleteFunc(watcher.cluster.RPC.Health.ListPeers(health.Unreachable, health.Refusing), func(id topology.NodeID) bool {
+			return !watcher.cluster.GetMap().Nodes[id].IsUpStorage()
 		})
 		unreachable := slices.DeleteFunc(previous, func(id topology.NodeID) bool { return !slices.Contains(current, id) })
-		if previous = current; len(unreachable) == 0 {
+		previous = current
+		if len(unreachable) == 0 {
 			relays.SwapRelays(nil)
 			connectedAt = time.Now()
 			continue
 		}
-		hasWorkers, hasFailures := c.getWorkState()
+		hasWorkers, hasFailures := watcher.getWorkState()
 		if !hasWorkers && !hasFailures {
 			continue
 		}
-		c.updateRelays(ctx, relays, unreachable)
-		if successor, isFound := c.findLinkSuccessor(ctx, unreachable, hasFailures, time.Since(connectedAt)); isFound {
-			c.leader.RunHandover(ctx, successor, tablet.CauseBrokenLink)
+		watcher.updateRelays(ctx, relays, unreachable)
+		if successor, isFound := watcher.findLinkSuccessor(ctx, unreachable, hasFailures, time.Since(connectedAt)); isFound {
+			watcher.leader.RunHandover(ctx, successor, tablet.CauseBrokenLink)
 		}
 	}
 }
 
 // findLinkSuccessor returns the voter to hand over to, if any. Before handoverDelay only one that reaches all storage nodes
 // qualifies, because another could hand over in turn before its relays have had an effect.
-func (c *controller) findLinkSuccessor(
+func (watcher *linkWatcher) findLinkSuccessor(
 	ctx context.Context, unreachable []topology.NodeID, hasFailures bool, brokenDuration time.Duration,
 ) (successor topology.Peer, isFound bool) {
-	clusterMap, required := c.cluster.GetMap(), slices.Clone(unreachable)
+	clusterMap, required := watcher.cluster.GetMap(), slices.Clone(unreachable)
 	isIsolated, isOverdue := len(unreachable) > maxPreferredRelayCount, brokenDuration >= handoverDelay
 	if !isIsolated && (!hasFailures || !isOverdue) {
 		return successor, false
@@ -88,34 +100,34 @@ func (c *controller) findLinkSuccessor(
 		}
 	}
 	// In reconcileMembers, an excluded successor would hand the tablet back to a leader that is in service.
-	return c.findVoterWithLinks(ctx, func(voter cluster.Node) bool {
-		return voter.IsInService() || voter.IsExcluded() && !clusterMap.Nodes[c.self].IsInService()
+	return watcher.findVoterWithLinks(ctx, func(voter cluster.Node) bool {
+		return voter.IsInService() || voter.IsExcluded() && !clusterMap.Nodes[watcher.self].IsInService()
 	}, required...)
 }
 
 // canRelay accepts an excluded voter, because the root may have excluded all voters.
 func canRelay(voter cluster.Node) bool { return voter.State == cluster.NodeUp || voter.IsExcluded() }
 
-func (c *controller) findVoterWithLinks(ctx context.Context, isEligible func(cluster.Node) bool, ids ...topology.NodeID) (voter topology.Peer, isFound bool) {
-	return c.findVoter(ctx, c.leader, linkCheckTimeout, func(ctx context.Context, voter topology.Peer) error {
-		if !isEligible(c.cluster.GetMap().Nodes[voter.ID]) {
+func (watcher *linkWatcher) findVoterWithLinks(ctx context.Context, isEligible func(cluster.Node) bool, ids ...topology.NodeID) (voter topology.Peer, isFound bool) {
+	return findVoter(ctx, watcher.leader, linkCheckTimeout, func(ctx context.Context, voter topology.Peer) error {
+		if !isEligible(watcher.cluster.GetMap().Nodes[voter.ID]) {
 			return errkind.Unavailable.Errorf("voter %s is out of service", voter.ID)
 		}
-		_, err := checkLinksMethod.Call(ctx, c.cluster.RPC, voter, ids)
+		_, err := checkLinksMethod.Call(ctx, watcher.cluster.RPC, voter, ids)
 		return err
 	})
 }
 
 // updateRelays also cancels the steps that may be waiting in a direct call to a node that has gained a relay.
-func (c *controller) updateRelays(ctx context.Context, table *rpc.RelayTable, unreachable []topology.NodeID) {
+func (watcher *linkWatcher) updateRelays(ctx context.Context, table *rpc.RelayTable, unreachable []topology.NodeID) {
 	relays := map[topology.NodeID]topology.Peer{}
 	var mutex sync.Mutex
 	var searches sync.WaitGroup
 	for _, id := range unreachable {
 		// This keeps the node's prober running during a long relayed call. The node would otherwise count as healthy again.
-		c.cluster.RPC.Health.GetState(c.cluster.GetMap().Nodes[id].GetPeer())
+		watcher.cluster.RPC.Health.GetState(watcher.cluster.GetMap().Nodes[id].GetPeer())
 		searches.Go(func() {
-			if relay, isFound := c.findVoterWithLinks(ctx, canRelay, id); isFound {
+			if relay, isFound := watcher.findVoterWithLinks(ctx, canRelay, id); isFound {
 				mutex.Lock()
 				defer mutex.Unlock()
 				relays[id] = relay
@@ -125,23 +137,13 @@ func (c *controller) updateRelays(ctx context.Context, table *rpc.RelayTable, un
 	searches.Wait()
 	previous := table.SwapRelays(relays)
 	hasNewRelay := func(entry metadata.Shard) bool { return relays[entry.Node].ID != 0 && previous[entry.Node].ID == 0 }
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for _, running := range c.workers {
-		if running.cancelStep != nil && running.state.ContainsShard(hasNewRelay) {
-			running.cancelStep()
-		}
-	}
+	watcher.cancelSteps(hasNewRelay)
 }
 
 // getWorkState reports whether a step is running or postponed, and whether a step, a deletion or the announcement of moves has failed.
 // A move counts only if it has failed on a link of this leader, because its other errors can outlast any number of handovers.
 func (c *controller) getWorkState() (hasWorkers, hasFailures bool) {
-	hasFailures = c.deletions.getFailure() != "" || c.announcer.hasFailed.Load() || isLinkError(c.mover.getLastFailure())
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for _, delayed := range c.backoffs {
-		hasFailures = hasFailures || delayed.failure != nil
-	}
-	return len(c.workers)+len(c.backoffs) > 0, hasFailures
+	hasWorkers, hasFailures = c.converter.getStepState()
+	return hasWorkers, hasFailures || c.deletions.getFailure() != "" || c.collector.hasFailedAnnouncement() ||
+		isLinkError(c.compactor.getLastFailure())
 }

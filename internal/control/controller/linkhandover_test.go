@@ -8,25 +8,22 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/base/errkind"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/mapclient"
 	"restripe/internal/config"
 	"restripe/internal/metadata"
 	"restripe/internal/rpc"
-	"restripe/internal/rpc/health"
 	"restripe/internal/rpc/rpctest"
-	"restripe/internal/storage/pack"
 	"restripe/internal/tablet"
 )
 
 // The storage nodes of startVotersWithBrokenLinks have the IDs from firstLinkedNode to lastLinkedNode.
 const firstLinkedNode, lastLinkedNode topology.NodeID = 11, 22
 
-// startVotersWithBrokenLinks returns the controller of the leader of 3 voters. The first element of each array is the leader's.
+// startVotersWithBrokenLinks returns the link watcher of the leader of 3 voters. The first element of each array is the leader's.
 // Each voter has a stub root, whose map has another node's address for the storage nodes of its brokenLinks.
-func startVotersWithBrokenLinks(t *testing.T, isExcluded [3]bool, brokenLinks [3][]topology.NodeID) *controller {
+func startVotersWithBrokenLinks(t *testing.T, isExcluded [3]bool, brokenLinks [3][]topology.NodeID) *linkWatcher {
 	credentials := rpctest.NewCredentials(t)
 	var voters []*voterWithRoot
 	var peers []topology.Peer
@@ -45,9 +42,9 @@ func startVotersWithBrokenLinks(t *testing.T, isExcluded [3]bool, brokenLinks [3
 		addresses[id] = rpctest.StartEndpoint(t, credentials, topology.Peer{ID: id}).Peer.Address
 	}
 	require.NoError(t, tablet.Bootstrap(t.Context(), voters[0].service.cluster.RPC, 1, peers))
-	c := &controller{}
+	c := &linkWatcher{cancelSteps: func(func(metadata.Shard) bool) {}}
 	leading := waitForLeadingVoter(t, voters, func(voter *voterWithRoot, leader *tablet.Leader) bool {
-		c.Service, c.leader = voter.service, leader
+		c.self, c.cluster, c.leader = voter.service.self, voter.service.cluster, leader
 		return !slices.ContainsFunc(leader.ListMembers(), func(member tablet.Member) bool { return !member.IsCurrent })
 	})
 	leaderIndex := slices.Index(voters, leading)
@@ -121,48 +118,15 @@ func TestHandoverForBrokenLinksSelectsAVoterThatKeepsTheTablet(t *testing.T) {
 
 func TestFailedAnnouncementOfMovesCountsAsFailedWork(t *testing.T) {
 	t.Parallel()
-	c, _ := startConfirmedController(t, &stubRoot{})
-	c.mover = newMover(c)
-	endedTerm, cancel := context.WithCancel(t.Context())
-	cancel()
-	for _, term := range []context.Context{endedTerm, t.Context()} {
-		// An index whose term has ended cannot list the destinations.
-		c.index = newVolumeIndex(bulkLimiter{term, c.limits.budget})
-		require.Equal(t, term.Err(), c.announceMoves(t.Context(), metadata.Cutoffs{Garbage: time.Now()}))
+	confirmed, _ := startConfirmedTerm(t, &stubRoot{})
+	term, endTerm := context.WithCancel(t.Context())
+	defer endTerm()
+	c := NewService(1, confirmed.cluster).newController(term, confirmed.leader, confirmed.lineage)
+	for range 2 {
+		require.Equal(t, term.Err(), c.collector.freeGarbage(t.Context(), metadata.Cutoffs{SelectsOldCopies: true}))
 		_, hasFailures := c.getWorkState()
 		require.Equal(t, term.Err() != nil, hasFailures)
+		// An index whose term has ended cannot list the destinations.
+		endTerm()
 	}
-}
-
-// failMoveOnBrokenLink returns a leader whose tablet prefers only firstLinkedNode as its builder, and the error of a move on that node.
-func failMoveOnBrokenLink(t *testing.T) (*controller, error) {
-	c := startVotersWithBrokenLinks(t, [3]bool{}, [3][]topology.NodeID{{firstLinkedNode}})
-	c.mover, c.cluster.GetMap().Settings.TabletCount = newMover(c), int(lastLinkedNode-firstLinkedNode)+1
-	_, err := c.mover.buildRow(t.Context(), pack.Request{})
-	require.Equal(t, []topology.NodeID{firstLinkedNode}, c.mover.listFailedNodes())
-	return c, err
-}
-
-func TestOnlyLinkErrorsOfMovesCountAsFailedWork(t *testing.T) {
-	t.Parallel()
-	c, linkErr := failMoveOnBrokenLink(t)
-	// The decoded error is that of a builder's own link, which no other leader avoids.
-	for passErr, isExpected := range map[error]bool{linkErr: true, errkind.EncodeError(linkErr).DecodeError(): false, errkind.NoSpace: false, nil: false} {
-		c.mover.recordPassOutcome(passErr)
-		_, hasFailures := c.getWorkState()
-		require.Equal(t, isExpected, hasFailures, "error %v", passErr)
-	}
-}
-
-func TestLaterPassAvoidsAnUnreachableBuilder(t *testing.T) {
-	t.Parallel()
-	c, _ := failMoveOnBrokenLink(t)
-	require.Eventually(t, func() bool {
-		return c.cluster.RPC.Health.GetState(c.cluster.GetMap().Nodes[firstLinkedNode].GetPeer()) > health.Slow
-	}, handoverTestTimeout, 10*time.Millisecond)
-	// The default interval between passes exceeds maxExclusion.
-	clear(c.mover.failedNodes)
-	builder, err := c.mover.acquireBuilder()
-	require.NoError(t, err)
-	require.NotEqual(t, firstLinkedNode, builder.ID)
 }

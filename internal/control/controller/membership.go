@@ -10,6 +10,7 @@ import (
 	"restripe/internal/base/clock"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/mapclient"
 	"restripe/internal/cluster/voterplan"
 	"restripe/internal/metadata"
 	"restripe/internal/tablet"
@@ -53,10 +54,10 @@ func (membership Membership) ListVoterSets(clusterMap *cluster.Map) [][]tablet.M
 }
 
 // reconcileMembers replaces the members whose nodes are gone or draining, carries out the tablet's move, and keeps the cluster map's record current.
-func (service *Service) reconcileMembers(ctx context.Context, leader *tablet.Leader, lineage *lineageKeeper) {
+func reconcileMembers(ctx context.Context, client *mapclient.Client, leader *tablet.Leader, lineage *lineageKeeper) {
 	var settledVersion uint64
 	clock.RunPeriodically(ctx, "reconcile tablet members", membershipCheckInterval, func(ctx context.Context) error {
-		clusterMap := service.cluster.GetMap()
+		clusterMap := client.GetMap()
 		membership := leader.GetMembership()
 		isPublished := clusterMap.Tablets[leader.GetID()].MembershipIndex >= membership.Index
 		if clusterMap.Version == 0 || clusterMap.Version == settledVersion && isPublished {
@@ -66,7 +67,7 @@ func (service *Service) reconcileMembers(ctx context.Context, leader *tablet.Lea
 		defer cancel()
 		// A leader that counts as down may be unable to reach the nodes of its volumes, or its own replacement.
 		move := clusterMap.Tablets[leader.GetID()].Move
-		if self, exists := clusterMap.Nodes[service.self]; exists && (!self.IsInService() || move.From == service.self) {
+		if self, exists := clusterMap.Nodes[leader.GetNodeID()]; exists && (!self.IsInService() || move.From == leader.GetNodeID()) {
 			if successors := listSuccessors(leader, clusterMap, move); len(successors) > 0 {
 				successor := successors[rand.IntN(len(successors))].Peer
 				if self.State != cluster.NodeUp {
@@ -87,12 +88,12 @@ func (service *Service) reconcileMembers(ctx context.Context, leader *tablet.Lea
 			return err
 		}
 		if !isPublished {
-			if err := service.cluster.PublishTablet(ctx, cluster.NewTabletRecord(leader.GetID(), membership)); err != nil {
+			if err := client.PublishTablet(ctx, cluster.NewTabletRecord(leader.GetID(), membership)); err != nil {
 				return err
 			}
 		}
 		if !hasLearner && slices.Equal(desired, members) {
-			if clusterMap.Nodes[service.self].IsInService() {
+			if clusterMap.Nodes[leader.GetNodeID()].IsInService() {
 				settledVersion = clusterMap.Version
 			}
 			return nil

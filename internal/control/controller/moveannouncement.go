@@ -21,24 +21,35 @@ import (
 type moveAnnouncer struct {
 	// commitMutex is held for reading from before a move's transaction until the index is marked.
 	commitMutex sync.RWMutex
-	// announcedAt is the cluster time before which all moves have been announced. controller.garbageMutex guards it.
+	// announcedAt is the cluster time before which all moves have been announced. garbageMutex guards it.
 	announcedAt time.Time
 	// hasFailed describes the latest attempt. No garbage is freed until one succeeds.
 	hasFailed atomic.Bool
 }
 
-// announceMoves requires c.garbageMutex. It returns nil once the old copies that cutoffs select may be freed.
-func (c *controller) announceMoves(ctx context.Context, cutoffs metadata.Cutoffs) error {
-	announcer := &c.announcer
+// beginMoveCommit precedes the transaction of a move. endCommit must follow once the index is marked.
+func (collector *garbageCollector) beginMoveCommit() (endCommit func()) {
+	collector.announcer.commitMutex.RLock()
+	return collector.announcer.commitMutex.RUnlock
+}
+
+// hasFailedAnnouncement reports whether garbage is kept because the nodes of a move's destination are unreachable.
+func (collector *garbageCollector) hasFailedAnnouncement() bool {
+	return collector.announcer.hasFailed.Load()
+}
+
+// announceMoves requires garbageMutex. It returns nil once the old copies that cutoffs select may be freed.
+func (collector *garbageCollector) announceMoves(ctx context.Context, cutoffs metadata.Cutoffs) error {
+	announcer := &collector.announcer
 	if !cutoffs.Garbage.After(announcer.announcedAt) && cutoffs.Index == 0 && !cutoffs.SelectsOldCopies {
 		return nil
 	}
 	announcer.commitMutex.Lock()
-	startedAt := c.leader.GetClock().GetTime()
+	startedAt := collector.leader.GetClock().GetTime()
 	announcer.commitMutex.Unlock()
-	destinations, err := c.listUnauditedDestinations(ctx)
+	destinations, err := collector.listUnauditedDestinations(ctx)
 	if err == nil && len(destinations) > 0 {
-		err = c.sendLineage(ctx, destinations)
+		err = collector.sendLineage(ctx, destinations)
 	}
 	announcer.hasFailed.Store(err != nil)
 	if err == nil {
@@ -49,10 +60,10 @@ func (c *controller) announceMoves(ctx context.Context, cutoffs metadata.Cutoffs
 
 // listUnauditedDestinations returns no volume if the tablet has no old copy. The audit that follows a seal has carried the count
 // of all moves into its volume.
-func (c *controller) listUnauditedDestinations(ctx context.Context) (destinations []metadata.Volume, err error) {
+func (collector *garbageCollector) listUnauditedDestinations(ctx context.Context) (destinations []metadata.Volume, err error) {
 	hasOldCopies := false
-	err = c.useIndex(ctx, nil, func(index *volumeIndex) {
-		for _, entry := range index.entries {
+	err = collector.index.useView(ctx, nil, func(view *indexView) {
+		for _, entry := range view.entries {
 			hasOldCopies = hasOldCopies || entry.state.Usage.OldCopyBytes > 0
 			isAudited := !slices.ContainsFunc(entry.state.Shards, func(current metadata.Shard) bool { return !current.IsTrimmed })
 			if entry.state.Kind == metadata.PackedVolume && !isAudited {
@@ -68,21 +79,21 @@ func (c *controller) listUnauditedDestinations(ctx context.Context) (destination
 
 // sendLineage has the nodes of volumes that are up store the root's lineage. It fails if more calls for one volume fail than its
 // profile has parities.
-func (c *controller) sendLineage(ctx context.Context, volumes []metadata.Volume) error {
-	clusterMap := c.cluster.GetMap()
+func (collector *garbageCollector) sendLineage(ctx context.Context, volumes []metadata.Volume) error {
+	clusterMap := collector.cluster.GetMap()
 	locations := listUpLocations(clusterMap, volumes)
 	if len(locations) == 0 {
 		return nil
 	}
-	ctx, err := c.lineage.authorizeCalls(ctx)
+	ctx, err := collector.lineage.authorizeCalls(ctx)
 	if err != nil {
 		return err
 	}
 	var mutex sync.Mutex
 	failures := map[topology.NodeID]error{}
-	runOnNodes(ctx, c.cluster, slices.Collect(maps.Keys(locations)), func(ctx context.Context, peer topology.Peer) {
+	runOnNodes(ctx, collector.cluster, slices.Collect(maps.Keys(locations)), func(ctx context.Context, peer topology.Peer) {
 		// A punch without ranges only passes the node's check of the lineage. A node that refuses this root refuses its earlier states too.
-		if err := c.storage.PunchRanges(ctx, locations[peer], nil); err != nil && !errors.Is(err, storage.ErrObsoleteLeader) {
+		if err := collector.storage.PunchRanges(ctx, locations[peer], nil); err != nil && !errors.Is(err, storage.ErrObsoleteLeader) {
 			mutex.Lock()
 			defer mutex.Unlock()
 			failures[peer.ID] = fmt.Errorf("node %s: %w", clusterMap.Nodes[peer.ID].Name, err)

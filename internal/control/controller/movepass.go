@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -15,8 +14,6 @@ import (
 	"restripe/internal/base/budget"
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/qos"
-	"restripe/internal/base/topology"
-	"restripe/internal/cluster"
 	"restripe/internal/control/packing"
 	"restripe/internal/metadata"
 	"restripe/internal/shard"
@@ -74,11 +71,11 @@ type movePass struct {
 	failureCount int
 }
 
-func newMovePass(m *mover, policy packing.Policy, epoch uint64, deadline time.Time) *movePass {
+func newMovePass(compactor *mover, policy packing.Policy, epoch uint64, deadline time.Time) *movePass {
 	return &movePass{
-		mover: m, policy: policy, epoch: epoch, deadline: deadline, endedMoves: make(chan struct{}, maxWorkerLimit),
+		mover: compactor, policy: policy, epoch: epoch, deadline: deadline, endedMoves: make(chan struct{}, maxWorkerLimit),
 		packer: packing.NewPacker(policy.Settings), volumes: map[shard.VolumeID]*packing.Volume{},
-		takenRows: map[metadata.RowAddress]bool{}, fillerRows: map[metadata.RowAddress]bool{}, hasQuarantine: m.cluster.GetMap().Restore.HasQuarantine,
+		takenRows: map[metadata.RowAddress]bool{}, fillerRows: map[metadata.RowAddress]bool{}, hasQuarantine: compactor.cluster.GetMap().Restore.HasQuarantine,
 	}
 }
 
@@ -125,7 +122,7 @@ func (pass *movePass) startAllMoves(ctx context.Context) error {
 // planMoves takes three reads if there is no work, however many volumes and rows the tablet has.
 func (pass *movePass) planMoves(ctx context.Context) (plan packing.Plan, queues map[metadata.RewriteReason][]metadata.RewritableRow, err error) {
 	indexed, err := metadata.IndexMembers(ctx, pass.leader, pass.policy.ChunkSize, func() bool { return pass.isInterrupted(ctx) })
-	pass.noteChanges(slices.Collect(maps.Keys(indexed))...)
+	pass.index.noteChanges(slices.Collect(maps.Keys(indexed))...)
 	if err != nil || pass.isInterrupted(ctx) {
 		return plan, nil, err
 	}
@@ -141,7 +138,7 @@ func (pass *movePass) planMoves(ctx context.Context) (plan packing.Plan, queues 
 		plan, pass.hasSurplus = pass.policy.PlanPass(volumes), len(pass.selectSurplus(volumes)) > 0
 	}
 	// Compaction frees no space, so it must leave the clients theirs. In the background it also waits for repair.
-	if len(plan.Sparse) > 0 && (!hasEnoughSpace(pass.cluster.GetMap(), shard.GrowthUse) || !pass.deadline.IsZero() && pass.hasDueRepairs.Load()) {
+	if len(plan.Sparse) > 0 && (!hasEnoughSpace(pass.cluster.GetMap(), shard.GrowthUse) || !pass.deadline.IsZero() && pass.shares.hasDueRepairs()) {
 		plan.Sparse, plan.SparseBytes = nil, 0
 	}
 	clusterMap := pass.cluster.GetMap()
@@ -163,7 +160,7 @@ func (pass *movePass) planMoves(ctx context.Context) (plan packing.Plan, queues 
 // selectSurplus keeps the packed volumes open that the next pass needs for remainingBytes.
 func (pass *movePass) selectSurplus(volumes []packing.Volume) []shard.VolumeID {
 	getKeptCount := func(kind metadata.VolumeKind) int {
-		return pass.openVolumes[kind].load.getKeptCount(pass.policy.Settings)
+		return pass.allocator.countKeptVolumes(kind, pass.policy.Settings)
 	}
 	return pass.policy.SelectSurplus(volumes, getKeptCount, pass.policy.GetOpenTarget(pass.remainingBytes, pass.getConcurrency()))
 }
@@ -211,37 +208,6 @@ func (pass *movePass) checkSkippedVolumes() (err error) {
 		}
 	}
 	return err
-}
-
-// hasEnoughSpace reports whether hasEnoughNodes holds for those that accept rows for use, without the avoided ones.
-func hasEnoughSpace(clusterMap *cluster.Map, use shard.SpaceUse, avoided ...topology.NodeID) bool {
-	type key struct {
-		use     shard.SpaceUse
-		avoided string
-	}
-	return cluster.DeriveFromVersion(clusterMap, key{use, fmt.Sprint(slices.Sorted(slices.Values(avoided)))}, func() bool {
-		return hasEnoughNodes(clusterMap, func(node cluster.Node) bool {
-			return acceptsRows(clusterMap, node, use) && !slices.Contains(avoided, node.ID)
-		})
-	})
-}
-
-func hasEnoughServingNodes(clusterMap *cluster.Map) bool {
-	type key struct{}
-	return cluster.DeriveFromVersion(clusterMap, key{}, func() bool { return hasEnoughNodes(clusterMap, isServingStorage) })
-}
-
-// hasEnoughNodes reports whether a new volume on the writable nodes would be as wide as one on all nodes that are neither lost
-// nor draining. Slots that share a node and narrower stripes cost space, a repair and a merge, which a move can avoid by waiting.
-// The protection of a move's destination does not depend on it.
-func hasEnoughNodes(clusterMap *cluster.Map, isWritable func(cluster.Node) bool) bool {
-	remaining, writable := clusterMap.ListNodes(cluster.Node.IsRemainingStorage), clusterMap.ListNodes(isWritable)
-	for cohort := range clusterMap.CountCohortNodes() {
-		if policy := clusterMap.GetPolicy(cohort).Profile; cluster.GetAttainableDomain(writable, policy) < cluster.GetAttainableDomain(remaining, policy) {
-			return false
-		}
-	}
-	return len(writable) >= min(len(remaining), clusterMap.Settings.Code.DataSlots+clusterMap.GetMaxParityCount())
 }
 
 // addRows adds the members of packed rows, with the flags of template.

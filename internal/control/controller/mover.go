@@ -32,14 +32,17 @@ const (
 	requestFailureTable  table.Table[string] = 'i'
 )
 
-var (
-	requestFailureKey = []byte("failure")
-	packedBytesKey    = finishedRequestTable.NewKey([]byte("packed"))
-	compactedBytesKey = finishedRequestTable.NewKey([]byte("compacted"))
-)
+var requestFailureKey = []byte("failure")
 
 // maxSealedPassCount is the number of successive passes of a request after which a sealed destination counts as a failure.
 const maxSealedPassCount = 32
+
+// passCheckInterval is the least time between two passes. A requested pass without progress is repeated within
+// maxRetryDelay.
+const (
+	passCheckInterval = 100 * time.Millisecond
+	maxRetryDelay     = 500 * time.Millisecond
+)
 
 // settingsCheckInterval bounds the time until an idle mover follows a shorter pack delay.
 const settingsCheckInterval = time.Second
@@ -68,37 +71,14 @@ func (summary *PackingSummary) addSummary(other PackingSummary) {
 	summary.RequestFailure = max(summary.RequestFailure, other.RequestFailure)
 }
 
-// volumeOwner is the part of a controller that moves need.
-type volumeOwner interface {
-	useIndex(ctx context.Context, read func(tablet.Reader) error, use func(*volumeIndex)) error
-	markChanged(ids ...shard.VolumeID)
-	noteChanges(ids ...shard.VolumeID)
-	allocateBlocks(ctx context.Context, request allocationRequest) (Reservation, error)
-	reportReuse(ctx context.Context, id shard.VolumeID) (metadata.Empty, error)
-	reportDamage(ctx context.Context, report DamageReport) (metadata.Empty, error)
-	freeGarbage(ctx context.Context, cutoffs metadata.Cutoffs) error
-}
-
 // mover packs and compacts for one term of leadership. It runs one pass at a time, and no move outlasts its pass.
 type mover struct {
-	volumeOwner
-	leader      *tablet.Leader
-	cluster     *mapclient.Client
-	budget      *budget.ControlBudget
-	logger      *slog.Logger
-	collections *collectionQueue
-	announcer   *moveAnnouncer
-	shares      *workShares
-	openVolumes []openVolumeSet
-	// hasDueRepairs belongs to the scheduler.
-	hasDueRepairs *atomic.Bool
+	moverDependencies
 	// progress belongs to the goroutine of runMoves.
 	progress passProgress
 
 	// finishedEpoch is the latest collection epoch whose moves have ended, and whose old copies have been freed.
 	finishedEpoch atomic.Uint64
-	// movingEpoch is planner.Environment.MovingEpoch.
-	movingEpoch atomic.Uint64
 	// hasNewDamage is true from reportNewDamage until the next background pass.
 	hasNewDamage atomic.Bool
 	// reservationMutex keeps the moves from queueing ahead of a gateway's reservation.
@@ -109,8 +89,6 @@ type mover struct {
 	// builderLoads counts the running moves of each node that has any. startedCount counts all moves.
 	builderLoads map[topology.NodeID]int
 	startedCount int
-	// destinations counts the running moves into each volume that has any.
-	destinations map[shard.VolumeID]int
 	// failedNodes and unreadableMembers hold the times until which they are avoided. The key of a member is Member.Key.
 	failedNodes       map[topology.NodeID]time.Time
 	unreadableMembers map[string]time.Time
@@ -118,31 +96,44 @@ type mover struct {
 	lastFailure error
 }
 
-func newMover(c *controller) *mover {
+// moverDependencies are the components that moves use.
+type moverDependencies struct {
+	leader    *tablet.Leader
+	cluster   *mapclient.Client
+	budget    *budget.ControlBudget
+	logger    *slog.Logger
+	index     *volumeIndex
+	shares    *workShares
+	allocator *blockAllocator
+	collector *garbageCollector
+	verifier  *shardVerifier
+}
+
+// newMover returns the compactor of one term of leadership.
+func newMover(dependencies moverDependencies) *mover {
 	return &mover{
-		volumeOwner: c, leader: c.leader, cluster: c.cluster, budget: c.limits.budget, logger: c.logger,
-		collections: &c.collections, announcer: &c.announcer, hasDueRepairs: &c.hasDueRepairs,
-		shares: &c.shares, openVolumes: c.openVolumes[:],
-		progress:     passProgress{leader: c.leader},
+		moverDependencies: dependencies, progress: passProgress{leader: dependencies.leader},
 		builderLoads: map[topology.NodeID]int{}, failedNodes: map[topology.NodeID]time.Time{},
-		unreadableMembers: map[string]time.Time{}, destinations: map[shard.VolumeID]int{},
+		unreadableMembers: map[string]time.Time{},
 	}
 }
 
+// getFinishedEpoch returns the latest collection epoch whose moves have ended, and whose old copies have been freed.
+func (compactor *mover) getFinishedEpoch() uint64 { return compactor.finishedEpoch.Load() }
+
 // readSummary fills in the fields that do not follow from the volumes.
-func (m *mover) readSummary(reader tablet.Reader, summary *PackingSummary) error {
-	packed, _, packedErr := reader.Get(packedBytesKey)
-	compacted, _, compactedErr := reader.Get(compactedBytesKey)
+func (compactor *mover) readSummary(reader tablet.Reader, summary *PackingSummary) error {
 	requestFailure, _, failureErr := requestFailureTable.Get(reader, requestFailureKey)
-	summary.PackedBytes, summary.CompactedBytes = tablet.DecodeCounter(packed), tablet.DecodeCounter(compacted)
-	m.stateMutex.Lock()
-	defer m.stateMutex.Unlock()
+	var countersErr error
+	summary.PackedBytes, summary.CompactedBytes, countersErr = readMovedRows(reader)
+	compactor.stateMutex.Lock()
+	defer compactor.stateMutex.Unlock()
 	summary.MovingCount = 0
-	for _, load := range m.builderLoads {
+	for _, load := range compactor.builderLoads {
 		summary.MovingCount += load
 	}
-	summary.Failure, summary.RequestFailure = formatFailure(m.lastFailure), requestFailure
-	return errors.Join(packedErr, compactedErr, failureErr)
+	summary.Failure, summary.RequestFailure = formatFailure(compactor.lastFailure), requestFailure
+	return errors.Join(countersErr, failureErr)
 }
 
 // formatFailure returns one line, which is empty for nil.
@@ -154,51 +145,51 @@ func formatFailure(err error) string {
 }
 
 // runMoves serves each collection request once its garbage has been freed, and otherwise runs background passes.
-func (m *mover) runMoves(ctx context.Context) {
+func (compactor *mover) runMoves(ctx context.Context) {
 	passEndedAt := time.Now()
-	clock.RunPeriodically(ctx, "pack and compact", collectionCheckInterval, func(ctx context.Context) error {
-		hasBacklog, err := m.progress.loadBacklog(ctx)
+	clock.RunPeriodically(ctx, "pack and compact", passCheckInterval, func(ctx context.Context) error {
+		hasBacklog, err := compactor.progress.loadBacklog(ctx)
 		if err != nil {
 			return err
 		}
-		interval := packing.GetPassInterval(m.cluster.GetMap().Settings)
-		m.collections.changed.WaitUntil(ctx, min(interval-time.Since(passEndedAt), settingsCheckInterval), func() bool {
-			return hasBacklog || m.hasNewDamage.Load() || m.getUnfinishedRequest() != nil
+		interval := packing.GetPassInterval(compactor.cluster.GetMap().Settings)
+		compactor.collector.getRequestSignal().WaitUntil(ctx, min(interval-time.Since(passEndedAt), settingsCheckInterval), func() bool {
+			return hasBacklog || compactor.hasNewDamage.Load() || compactor.getUnfinishedRequest() != nil
 		})
-		if request := m.getUnfinishedRequest(); request != nil {
-			return m.serveRequest(ctx, request)
+		if request := compactor.getUnfinishedRequest(); request != nil {
+			return compactor.serveRequest(ctx, request)
 		}
-		if !m.hasNewDamage.Swap(false) && !hasBacklog && time.Since(passEndedAt) < interval {
+		if !compactor.hasNewDamage.Swap(false) && !hasBacklog && time.Since(passEndedAt) < interval {
 			return nil
 		}
 		defer func() { passEndedAt = time.Now() }()
-		return m.runBackgroundPass(ctx)
+		return compactor.runBackgroundPass(ctx)
 	})
 }
 
 // getUnfinishedRequest returns nil unless a request awaits its moves.
-func (m *mover) getUnfinishedRequest() *collectionRequest {
-	if request := m.collections.collected.Load(); request != nil && request.Epoch > m.finishedEpoch.Load() {
+func (compactor *mover) getUnfinishedRequest() *collectionRequest {
+	if request := compactor.collector.getCollectedRequest(); request != nil && request.Epoch > compactor.finishedEpoch.Load() {
 		return request
 	}
 	return nil
 }
 
 // reportNewDamage starts the next background pass without its interval.
-func (m *mover) reportNewDamage() {
-	m.hasNewDamage.Store(true)
-	m.collections.changed.Notify()
+func (compactor *mover) reportNewDamage() {
+	compactor.hasNewDamage.Store(true)
+	compactor.collector.getRequestSignal().Notify()
 }
 
-func (m *mover) runBackgroundPass(ctx context.Context) error {
-	clusterMap := m.cluster.GetMap()
+func (compactor *mover) runBackgroundPass(ctx context.Context) error {
+	clusterMap := compactor.cluster.GetMap()
 	if !hasEnoughServingNodes(clusterMap) {
-		return m.progress.storeBacklog(ctx, false)
+		return compactor.progress.storeBacklog(ctx, false)
 	}
-	policy := packing.NewBackgroundPolicy(clusterMap.Settings, m.leader.GetClock().GetTime())
+	policy := packing.NewBackgroundPolicy(clusterMap.Settings, compactor.leader.GetClock().GetTime())
 	// A pass ends in time for the small rows that become due meanwhile, however much there is to compact.
 	deadline := time.Now().Add(max(clusterMap.Settings.PackDelay, time.Minute))
-	_, err := m.runPass(ctx, policy, m.finishedEpoch.Load(), deadline)
+	_, err := compactor.runPass(ctx, policy, compactor.finishedEpoch.Load(), deadline)
 	// Every wave and collection seals the destinations of running moves.
 	if isPostponement(err) || errors.Is(err, shard.ErrSealed) {
 		err = nil
@@ -206,13 +197,13 @@ func (m *mover) runBackgroundPass(ctx context.Context) error {
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	return errors.Join(err, m.progress.storeBacklog(ctx, time.Now().After(deadline)))
+	return errors.Join(err, compactor.progress.storeBacklog(ctx, time.Now().After(deadline)))
 }
 
 // serveRequest finishes request even if later requests have arrived, so that a series of them cannot postpone it.
-func (m *mover) serveRequest(ctx context.Context, request *collectionRequest) error {
+func (compactor *mover) serveRequest(ctx context.Context, request *collectionRequest) error {
 	epoch, packingEpoch := request.Epoch, request.packingEpoch
-	storedEpoch, err := tablet.View(ctx, m.leader, func(reader tablet.Reader) (uint64, error) {
+	storedEpoch, err := tablet.View(ctx, compactor.leader, func(reader tablet.Reader) (uint64, error) {
 		storedEpoch, _, err := finishedRequestTable.Get(reader, nil)
 		return storedEpoch, err
 	})
@@ -220,14 +211,14 @@ func (m *mover) serveRequest(ctx context.Context, request *collectionRequest) er
 		return err
 	}
 	if storedEpoch != packingEpoch {
-		m.movingEpoch.Store(epoch)
-		defer m.movingEpoch.Store(0)
-		failure, err := m.runRequestedPasses(ctx, request.collectionID)
+		compactor.index.moves.setMovingEpoch(epoch)
+		defer compactor.index.moves.setMovingEpoch(0)
+		failure, err := compactor.runRequestedPasses(ctx, request.collectionID)
 		if err != nil {
 			return err
 		}
 		// The audit that follows a seal punches the blocks of failed moves, which may hold bytes that are deleted later.
-		err = m.sealVolumes(ctx, func(volumes []packing.Volume) (open []shard.VolumeID) {
+		err = compactor.sealVolumes(ctx, func(volumes []packing.Volume) (open []shard.VolumeID) {
 			for _, volume := range volumes {
 				if volume.Kind == metadata.PackedVolume && !volume.IsSealed {
 					open = append(open, volume.ID)
@@ -238,7 +229,7 @@ func (m *mover) serveRequest(ctx context.Context, request *collectionRequest) er
 		if err != nil {
 			return err
 		}
-		err = metadata.UpdateLocally(ctx, m.leader, "", func(transaction *tablet.Transaction) error {
+		err = metadata.UpdateLocally(ctx, compactor.leader, "", func(transaction *tablet.Transaction) error {
 			finishedRequestTable.Put(transaction, nil, packingEpoch)
 			requestFailureTable.Put(transaction, requestFailureKey, failure)
 			return nil
@@ -247,43 +238,43 @@ func (m *mover) serveRequest(ctx context.Context, request *collectionRequest) er
 			return err
 		}
 	}
-	return m.finishRequest(ctx, epoch)
+	return compactor.finishRequest(ctx, epoch)
 }
 
 // finishRequest separates the steps that the request has made due from those that become due later. After a failure,
 // later steps may remove what the request has left, so its command awaits those too.
-func (m *mover) finishRequest(ctx context.Context, epoch uint64) error {
+func (compactor *mover) finishRequest(ctx context.Context, epoch uint64) error {
 	var failure string
 	readFailure := func(reader tablet.Reader) (err error) {
 		failure, _, err = requestFailureTable.Get(reader, requestFailureKey)
 		return err
 	}
-	return m.useIndex(ctx, readFailure, func(index *volumeIndex) {
+	return compactor.index.useView(ctx, readFailure, func(view *indexView) {
 		if failure == "" {
-			index.scheduledEpoch = epoch
+			view.markScheduled(epoch)
 		}
-		m.finishedEpoch.Store(epoch)
+		compactor.finishedEpoch.Store(epoch)
 	})
 }
 
 // runRequestedPasses runs passes until one finds no work. Like the deletion of files, it gives up once they have failed
 // for a time without any progress, and returns that failure.
-func (m *mover) runRequestedPasses(ctx context.Context, request collectionID) (failure string, err error) {
-	m.stateMutex.Lock()
-	clear(m.unreadableMembers)
-	m.stateMutex.Unlock()
-	cutoff, err := m.progress.getRequestCutoff(ctx, request)
+func (compactor *mover) runRequestedPasses(ctx context.Context, request collectionID) (failure string, err error) {
+	compactor.stateMutex.Lock()
+	clear(compactor.unreadableMembers)
+	compactor.stateMutex.Unlock()
+	cutoff, err := compactor.progress.getRequestCutoff(ctx, request)
 	if err != nil {
 		return "", err
 	}
-	policy := packing.NewRequestedPolicy(m.cluster.GetMap().Settings, cutoff)
+	policy := packing.NewRequestedPolicy(compactor.cluster.GetMap().Settings, cutoff)
 	var streak FailureStreak
 	failedPassCount := 0
 	for {
-		hasProgressed, passErr := m.runPass(ctx, policy, request.Epoch, time.Time{})
+		hasProgressed, passErr := compactor.runPass(ctx, policy, request.Epoch, time.Time{})
 		// The old copies may occupy the space that the next pass needs. Even a pass without work can follow some: the last
 		// background moves may have committed after the request freed the garbage.
-		if err := m.freeGarbage(ctx, metadata.Cutoffs{SelectsOldCopies: true}); err != nil {
+		if err := compactor.collector.freeGarbage(ctx, metadata.Cutoffs{SelectsOldCopies: true}); err != nil {
 			return "", err
 		}
 		if !hasProgressed && passErr == nil {
@@ -297,12 +288,12 @@ func (m *mover) runRequestedPasses(ctx context.Context, request collectionID) (f
 			errors.Is(passErr, errSourceShardsChanged) || errors.Is(passErr, shard.ErrSealed) && failedPassCount <= maxSealedPassCount
 		streak = streak.AddFailure(hasProgressed || isTransient)
 		if streak.IsPersistent() {
-			m.logger.Warn("garbage collection ends with moves left", "error", passErr)
+			compactor.logger.Warn("garbage collection ends with moves left", "error", passErr)
 			return formatFailure(passErr), nil
 		}
 		if !hasProgressed {
 			// Tablets that compete for the last free space must not retry together.
-			if err := clock.Sleep(ctx, rand.N(2*deletionCheckInterval)); err != nil {
+			if err := clock.Sleep(ctx, rand.N(maxRetryDelay)); err != nil {
 				return "", err
 			}
 		}
@@ -311,23 +302,23 @@ func (m *mover) runRequestedPasses(ctx context.Context, request collectionID) (f
 
 // runPass starts no move after deadline, or once the collection epoch is no longer epoch. A zero deadline disables both.
 // hasProgressed ignores the members of partial rows that were copied only because others were.
-func (m *mover) runPass(ctx context.Context, policy packing.Policy, epoch uint64, deadline time.Time) (hasProgressed bool, err error) {
+func (compactor *mover) runPass(ctx context.Context, policy packing.Policy, epoch uint64, deadline time.Time) (hasProgressed bool, err error) {
 	// A tablet that has lost moves would issue the blocks of their rows again.
-	if m.cluster.GetMap().Restore.HasLostMoves {
+	if compactor.cluster.GetMap().Restore.HasLostMoves {
 		return false, nil
 	}
-	pass := newMovePass(m, policy, epoch, deadline)
+	pass := newMovePass(compactor, policy, epoch, deadline)
 	err = pass.moveMembers(ctx)
 	if !pass.isThrottled && !pass.isPastDeadline() {
-		m.shares.setBacklog(m.cluster.GetMap(), moveWork, 0)
+		compactor.shares.setBacklog(compactor.cluster.GetMap(), moveWork, 0)
 	}
 	if err == nil && deadline.IsZero() && !pass.hasQuarantine {
 		err = pass.checkSkippedVolumes()
 	}
 	if pass.hasSurplus || pass.startedCount > 0 {
-		err = errors.Join(err, m.sealVolumes(ctx, pass.selectSurplus))
+		err = errors.Join(err, compactor.sealVolumes(ctx, pass.selectSurplus))
 	}
-	m.recordPassOutcome(err)
+	compactor.recordPassOutcome(err)
 	return pass.hasProgressed, err
 }
 
@@ -337,51 +328,52 @@ func isPostponement(err error) bool {
 }
 
 // recordPassOutcome ignores a destination that was sealed during its move. Every wave does that, and the next pass uses another volume.
-func (m *mover) recordPassOutcome(err error) {
-	m.stateMutex.Lock()
-	defer m.stateMutex.Unlock()
+func (compactor *mover) recordPassOutcome(err error) {
+	compactor.stateMutex.Lock()
+	defer compactor.stateMutex.Unlock()
 	if isPostponement(err) {
-		m.lastFailure = nil
+		compactor.lastFailure = nil
 	} else if !errors.Is(err, shard.ErrSealed) {
-		m.lastFailure = err
+		compactor.lastFailure = err
 	}
 }
 
-func (m *mover) getLastFailure() error {
-	m.stateMutex.Lock()
-	defer m.stateMutex.Unlock()
-	return m.lastFailure
+// getLastFailure returns the error behind PackingSummary.Failure.
+func (compactor *mover) getLastFailure() error {
+	compactor.stateMutex.Lock()
+	defer compactor.stateMutex.Unlock()
+	return compactor.lastFailure
 }
 
 // listVolumes describes all volumes from the index.
-func (m *mover) listVolumes(ctx context.Context) (volumes []packing.Volume, err error) {
-	err = m.useIndex(ctx, nil, func(index *volumeIndex) {
-		clusterMap := index.environment.Map
-		volumes = make([]packing.Volume, 0, len(index.entries))
-		for _, entry := range index.entries {
+func (compactor *mover) listVolumes(ctx context.Context) (volumes []packing.Volume, err error) {
+	err = compactor.index.useView(ctx, nil, func(view *indexView) {
+		clusterMap := view.environment.Map
+		volumes = make([]packing.Volume, 0, len(view.entries))
+		for _, entry := range view.entries {
 			state := &entry.state
 			volumes = append(volumes, packing.Volume{
 				VolumeState: *state, CapacityBlocks: getCapacityBlocks(clusterMap, &state.Volume),
-				IsClosed:         state.IsSealed || index.environment.PrecedesCollection(&state.Volume),
-				AwaitsConversion: clusterMap.Wave.IsActive() && entry.summary.conversion.VolumeCount > 0,
-				IsUnreadable:     entry.layout.faultTolerance < 0, IsAuditing: entry.step.Action == planner.Audit && entry.step.Reason == "",
+				IsClosed:         state.IsSealed || view.environment.PrecedesCollection(&state.Volume),
+				AwaitsConversion: clusterMap.Wave.IsActive() && entry.awaitsConversion(),
+				IsUnreadable:     entry.getFaultTolerance() < 0, IsAuditing: entry.step.Action == planner.Audit && entry.step.Reason == "",
 			})
 		}
 	})
 	return volumes, err
 }
 
-func (m *mover) sealVolumes(ctx context.Context, selectVolumes func([]packing.Volume) []shard.VolumeID) error {
-	volumes, err := m.listVolumes(ctx)
+func (compactor *mover) sealVolumes(ctx context.Context, selectVolumes func([]packing.Volume) []shard.VolumeID) error {
+	volumes, err := compactor.listVolumes(ctx)
 	if err != nil {
 		return err
 	}
 	for _, id := range selectVolumes(volumes) {
-		err := metadata.UpdateLocally(ctx, m.leader, "", func(transaction *tablet.Transaction) error {
+		err := metadata.UpdateLocally(ctx, compactor.leader, "", func(transaction *tablet.Transaction) error {
 			_, err := sealVolume(transaction, id)
 			return err
 		})
-		m.noteChanges(id)
+		compactor.index.noteChanges(id)
 		if err != nil {
 			return err
 		}
@@ -389,34 +381,12 @@ func (m *mover) sealVolumes(ctx context.Context, selectVolumes func([]packing.Vo
 	return nil
 }
 
-// trackDestination counts a move into the volume until endMove is called.
-func (m *mover) trackDestination(id shard.VolumeID) (endMove func()) {
-	m.stateMutex.Lock()
-	defer m.stateMutex.Unlock()
-	m.destinations[id]++
-	return func() {
-		m.stateMutex.Lock()
-		defer m.stateMutex.Unlock()
-		m.destinations[id]--
-		if m.destinations[id] == 0 {
-			delete(m.destinations, id)
-		}
-	}
-}
-
-// listDestinations returns the volumes into which rows are being moved.
-func (m *mover) listDestinations() []shard.VolumeID {
-	m.stateMutex.Lock()
-	defer m.stateMutex.Unlock()
-	return slices.Collect(maps.Keys(m.destinations))
-}
-
 // listFailedNodes returns the nodes that a recent move has failed on.
-func (m *mover) listFailedNodes() []topology.NodeID {
-	m.stateMutex.Lock()
-	defer m.stateMutex.Unlock()
-	deleteExpired(m.failedNodes)
-	return slices.Collect(maps.Keys(m.failedNodes))
+func (compactor *mover) listFailedNodes() []topology.NodeID {
+	compactor.stateMutex.Lock()
+	defer compactor.stateMutex.Unlock()
+	deleteExpired(compactor.failedNodes)
+	return slices.Collect(maps.Keys(compactor.failedNodes))
 }
 
 func deleteExpired[Key comparable](expiries map[Key]time.Time) {

@@ -4,14 +4,22 @@ import (
 	"errors"
 	"log/slog"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/base/budget"
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/mapclient"
 	"restripe/internal/cluster/redundancy"
+	"restripe/internal/config"
 	"restripe/internal/metadata"
+	"restripe/internal/rpc/health"
+	"restripe/internal/rpc/rpctest"
 	"restripe/internal/shard"
+	"restripe/internal/storage/pack"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/tablettest"
 )
@@ -82,12 +90,68 @@ func TestRequestFreesOldCopyOfMoveThatPrecedesItsPasses(t *testing.T) {
 	}
 	require.Equal(t, staged.Length, getOldCopyBytes())
 
-	service := &Service{cluster: mapclient.New(nil, nil), limits: newProcessLimits()}
-	service.cluster.GetMap().Settings = metadata.NewDefaultSettings()
-	c := &controller{Service: service, leader: leader, logger: slog.Default(), index: newVolumeIndex(bulkLimiter{ctx, service.limits.budget})}
-	c.mover = newMover(c)
-	failure, err := c.mover.runRequestedPasses(ctx, collectionID{})
+	failure, err := newTestMover(t, leader, newTestBudget()).runRequestedPasses(ctx, collectionID{})
 	require.NoError(t, err)
 	require.Empty(t, failure)
 	require.Zero(t, getOldCopyBytes())
+}
+
+// newTestMover returns the compactor of leader, whose map has the default settings and no node.
+func newTestMover(t *testing.T, leader *tablet.Leader, controlBudget *budget.ControlBudget) *mover {
+	client := mapclient.New(nil, nil)
+	client.GetMap().Settings = metadata.NewDefaultSettings()
+	index := newVolumeIndex(t.Context(), leader, client, controlBudget)
+	return newMover(moverDependencies{
+		leader: leader, cluster: client, budget: controlBudget, logger: slog.Default(), index: index, shares: newWorkShares(),
+		allocator: newBlockAllocator(leader, client, index.noteChanges),
+		collector: newGarbageCollector(collectorDependencies{leader: leader, cluster: client, index: index}),
+	})
+}
+
+const unreachableBuilder topology.NodeID = 11
+
+// failMoveOnBrokenLink returns a compactor whose tablet prefers only unreachableBuilder, and the error of a move on that node.
+func failMoveOnBrokenLink(t *testing.T) (*mover, error) {
+	const nodeCount = 12
+	credentials := rpctest.NewCredentials(t)
+	self := rpctest.StartEndpoint(t, credentials, topology.Peer{ID: 1})
+	delta := cluster.Delta{Version: 1, Config: &cluster.Config{Settings: metadata.NewDefaultSettings()}}
+	delta.Config.Settings.TabletCount = nodeCount
+	for id := unreachableBuilder; id < unreachableBuilder+nodeCount; id++ {
+		// A node that answers under another ID is unreachable.
+		info := cluster.NodeInfo{ID: id, Address: self.Peer.Address, Roles: []config.Role{config.RoleStorage}}
+		if id != unreachableBuilder {
+			info.Address = rpctest.StartEndpoint(t, credentials, topology.Peer{ID: id}).Peer.Address
+		}
+		delta.Nodes = append(delta.Nodes, cluster.Node{NodeInfo: info, State: cluster.NodeUp})
+	}
+	compactor := newTestMover(t, tablettest.StartLeader(t), newTestBudget())
+	compactor.cluster = mapclient.New(self.Client, nil)
+	*compactor.cluster.GetMap() = *new(cluster.Map).ApplyDelta(delta)
+	_, err := compactor.buildRow(t.Context(), pack.Request{})
+	require.Equal(t, []topology.NodeID{unreachableBuilder}, compactor.listFailedNodes())
+	return compactor, err
+}
+
+func TestOnlyLinkErrorsOfMovesCountAsFailedWork(t *testing.T) {
+	t.Parallel()
+	compactor, linkErr := failMoveOnBrokenLink(t)
+	// The decoded error is that of a builder's own link, which no other leader avoids.
+	for passErr, isExpected := range map[error]bool{linkErr: true, errkind.EncodeError(linkErr).DecodeError(): false, errkind.NoSpace: false, nil: false} {
+		compactor.recordPassOutcome(passErr)
+		require.Equal(t, isExpected, isLinkError(compactor.getLastFailure()), "error %v", passErr)
+	}
+}
+
+func TestLaterPassAvoidsAnUnreachableBuilder(t *testing.T) {
+	t.Parallel()
+	compactor, _ := failMoveOnBrokenLink(t)
+	require.Eventually(t, func() bool {
+		return compactor.cluster.RPC.Health.GetState(compactor.cluster.GetMap().Nodes[unreachableBuilder].GetPeer()) > health.Slow
+	}, 30*time.Second, 10*time.Millisecond)
+	// The default interval between passes exceeds failedNodeExclusion.
+	clear(compactor.failedNodes)
+	builder, err := compactor.acquireBuilder()
+	require.NoError(t, err)
+	require.NotEqual(t, unreachableBuilder, builder.ID)
 }

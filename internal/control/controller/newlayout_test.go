@@ -50,13 +50,13 @@ var nodeOutages = map[string]func(*cluster.Node){
 	"full":        func(node *cluster.Node) { node.FreeBytes = 0 },
 }
 
-func newClientAllocator(clusterMap *cluster.Map, avoided ...topology.NodeID) *allocator {
-	return &allocator{tabletID: 1, clusterMap: clusterMap, rotation: &volumeRotation{}, allocationRequest: allocationRequest{
+func newClientSelector(clusterMap *cluster.Map, avoided ...topology.NodeID) *volumeSelector {
+	return &volumeSelector{tabletID: 1, clusterMap: clusterMap, rotation: &volumeRotation{}, allocationRequest: allocationRequest{
 		ReservationRequest: ReservationRequest{BlockCount: 1, Avoided: avoided}, openTarget: 1, use: shard.ClientUse,
 	}}
 }
 
-func reserveVolume(t *testing.T, leader *tablet.Leader, a *allocator) metadata.Volume {
+func reserveVolume(t *testing.T, leader *tablet.Leader, a *volumeSelector) metadata.Volume {
 	t.Helper()
 	reservation, err := tablet.Update(t.Context(), leader, tablet.RequestID{}, "", func(transaction *tablet.Transaction) (Reservation, error) {
 		a.transaction = transaction
@@ -83,16 +83,16 @@ func TestNewVolumeSurvivesRackLossDuringEveryOutage(t *testing.T) {
 	for dataCount, layouts := range map[int][][]int{12: {{4, 3, 3, 3, 3}, {4, 4, 4, 4, 4}, {9, 5, 3, 3, 2, 1}}, 6: {{8, 8, 8}, {9, 5, 4}, {7, 7, 2, 1}}} {
 		for _, rackSizes := range layouts {
 			healthy := newRackMap(dataCount, rackSizes...)
-			var allocators []*allocator
+			var selectors []*volumeSelector
 			for _, change := range nodeOutages {
 				for rack := range rackSizes {
-					allocators = append(allocators, newClientAllocator(changeRack(healthy, rack, change)))
+					selectors = append(selectors, newClientSelector(changeRack(healthy, rack, change)))
 				}
 				for id := range healthy.Nodes {
-					allocators = append(allocators, newClientAllocator(healthy.PreviewNodes([]topology.NodeID{id}, change)), newClientAllocator(healthy, id, id+4, id+8))
+					selectors = append(selectors, newClientSelector(healthy.PreviewNodes([]topology.NodeID{id}, change)), newClientSelector(healthy, id, id+4, id+8))
 				}
 			}
-			for volumeIndex, a := range allocators {
+			for volumeIndex, a := range selectors {
 				profile, nodes, err := a.placeVolume(uint64(volumeIndex))
 				require.NoError(t, err, "racks of %v", rackSizes)
 				requireRackTolerantSlots(t, healthy, profile, nodes)
@@ -104,7 +104,7 @@ func TestNewVolumeSurvivesRackLossDuringEveryOutage(t *testing.T) {
 
 func TestClusterWithTooFewRacksKeepsItsProfile(t *testing.T) {
 	for _, clusterMap := range []*cluster.Map{newRackMap(6, 12), newRackMap(6, 8, 8), newRackMap(12, 6, 6, 6), newRackMap(12, 4, 4, 4, 4)} {
-		profile, _, err := newClientAllocator(clusterMap).placeVolume(0)
+		profile, _, err := newClientSelector(clusterMap).placeVolume(0)
 		require.NoError(t, err)
 		require.Equal(t, clusterMap.Settings.DefaultProfile, profile)
 	}
@@ -124,7 +124,7 @@ func TestWideStripeNarrowsDownToNineNodes(t *testing.T) {
 		for nodeCount, expected := range map[int]string{15: "12+3", 14: "6+3", 9: "6+3", 8: ""} {
 			clusterMap := newRackMap(12, slices.Repeat([]int{1}, nodeCount)...)
 			clusterMap.Settings.Code.DataSlots = dataSlots
-			profile, _, err := newClientAllocator(clusterMap).placeVolume(0)
+			profile, _, err := newClientSelector(clusterMap).placeVolume(0)
 			if expected == "" {
 				require.ErrorContains(t, err, "a write needs 9 storage nodes")
 			} else {
@@ -137,20 +137,20 @@ func TestWideStripeNarrowsDownToNineNodes(t *testing.T) {
 
 func TestOpenVolumeIsUsedUntilBetterOneCanBePlaced(t *testing.T) {
 	leader, uneven := tablettest.StartLeader(t), newRackMap(6, 9, 3, 3)
-	require.Equal(t, reserveVolume(t, leader, newClientAllocator(uneven)).ID, reserveVolume(t, leader, newClientAllocator(uneven)).ID)
+	require.Equal(t, reserveVolume(t, leader, newClientSelector(uneven)).ID, reserveVolume(t, leader, newClientSelector(uneven)).ID)
 
 	leader, healthy := tablettest.StartLeader(t), newRackMap(6, 8, 8, 8)
 	degraded := changeRack(healthy, 0, nodeOutages["down"])
-	narrow := reserveVolume(t, leader, newClientAllocator(degraded))
+	narrow := reserveVolume(t, leader, newClientSelector(degraded))
 	require.Equal(t, "3+3", narrow.Profile.String())
-	require.Equal(t, narrow.ID, reserveVolume(t, leader, newClientAllocator(degraded)).ID)
-	require.Equal(t, "6+3", reserveVolume(t, leader, newClientAllocator(healthy)).Profile.String())
+	require.Equal(t, narrow.ID, reserveVolume(t, leader, newClientSelector(degraded)).ID)
+	require.Equal(t, "6+3", reserveVolume(t, leader, newClientSelector(healthy)).Profile.String())
 }
 
 func TestOpenVolumeWithoutRequiredRackToleranceTakesNoRows(t *testing.T) {
 	leader, extended := tablettest.StartLeader(t), newRackMap(12, 4, 4, 4, 4, 3)
-	reserveVolume(t, leader, newClientAllocator(newRackMap(12, 4, 4, 4, 4)))
-	volume := reserveVolume(t, leader, newClientAllocator(extended))
+	reserveVolume(t, leader, newClientSelector(newRackMap(12, 4, 4, 4, 4)))
+	volume := reserveVolume(t, leader, newClientSelector(extended))
 	requireRackTolerantSlots(t, extended, volume.Profile, volume.ListSlotNodes())
 }
 
@@ -168,7 +168,7 @@ func TestWritesAndMovesKeepAFailureDomainThatThePolicyLacks(t *testing.T) {
 			leader, clusterMap := tablettest.StartLeader(t), newRackMap(test.policy.DataCount, test.rackSizes...)
 			next := clusterMap.Config
 			next.Settings.DefaultProfile = test.policy
-			a := newClientAllocator(clusterMap.ApplyDelta(cluster.Delta{Version: 2, Config: &next}))
+			a := newClientSelector(clusterMap.ApplyDelta(cluster.Delta{Version: 2, Config: &next}))
 			a.sourceProfile = sourceProfile
 			require.Equal(t, test.policy, reserveVolume(t, leader, a).Profile)
 
@@ -192,13 +192,13 @@ func TestNewVolumeSurvivesRackLossAfterAConfirmedChangeOfRacks(t *testing.T) {
 		changeRack(initial, 1, func(node *cluster.Node) { node.Rack = "new" }): "12+3",
 	} {
 		for volumeIndex := range 30 {
-			profile, nodes, err := newClientAllocator(clusterMap).placeVolume(uint64(volumeIndex))
+			profile, nodes, err := newClientSelector(clusterMap).placeVolume(uint64(volumeIndex))
 			require.NoError(t, err)
 			require.Equal(t, expected, profile.String())
 			requireRackTolerantSlots(t, clusterMap, profile, nodes)
 
 			degraded := changeRack(clusterMap, volumeIndex%5, nodeOutages["down"])
-			profile, nodes, err = newClientAllocator(degraded).placeVolume(uint64(volumeIndex))
+			profile, nodes, err = newClientSelector(degraded).placeVolume(uint64(volumeIndex))
 			require.NoError(t, err)
 			requireRackTolerantSlots(t, clusterMap, profile, nodes)
 		}
@@ -207,9 +207,9 @@ func TestNewVolumeSurvivesRackLossAfterAConfirmedChangeOfRacks(t *testing.T) {
 
 func TestOpenVolumeIsReplacedOnceAfterAConfirmedChangeOfRacks(t *testing.T) {
 	leader, clusterMap := tablettest.StartLeader(t), newRackMap(12, 3, 4, 3, 3, 3)
-	exposed := reserveVolume(t, leader, newClientAllocator(clusterMap, 5))
+	exposed := reserveVolume(t, leader, newClientSelector(clusterMap, 5))
 	confirmed := clusterMap.PreviewNodes([]topology.NodeID{4}, func(node *cluster.Node) { node.Rack = "r0" })
-	replacement := reserveVolume(t, leader, newClientAllocator(confirmed))
+	replacement := reserveVolume(t, leader, newClientSelector(confirmed))
 	require.NotEqual(t, exposed.ID, replacement.ID)
-	require.Equal(t, replacement.ID, reserveVolume(t, leader, newClientAllocator(confirmed)).ID)
+	require.Equal(t, replacement.ID, reserveVolume(t, leader, newClientSelector(confirmed)).ID)
 }

@@ -7,10 +7,8 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"sync"
 
 	"github.com/dustin/go-humanize/english"
-	"golang.org/x/sync/errgroup"
 
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
@@ -43,37 +41,32 @@ type UsageReport struct {
 	Moves Backlog
 }
 
-// waitForAllocations returns once any volume that is being opened under an older map has committed.
-func (c *controller) waitForAllocations(ctx context.Context) error {
-	return metadata.UpdateLocally(ctx, c.leader, allocationLockKey, func(*tablet.Transaction) error { return nil })
-}
-
 // visitVolumes calls visit for each volume, under a map of at least mapVersion. visit may keep a copy of the entry.
-func (c *controller) visitVolumes(ctx context.Context, mapVersion uint64, visit func(*indexEntry, planner.Environment)) error {
-	if _, err := c.cluster.SyncMapToVersion(ctx, mapVersion); err != nil {
+func (index *volumeIndex) visitVolumes(ctx context.Context, mapVersion uint64, visit func(*indexEntry, planner.Environment)) error {
+	if _, err := index.cluster.SyncMapToVersion(ctx, mapVersion); err != nil {
 		return err
 	}
-	if err := c.waitForAllocations(ctx); err != nil {
+	if err := waitForAllocations(ctx, index.leader); err != nil {
 		return err
 	}
-	return c.useIndex(ctx, nil, func(index *volumeIndex) {
-		for _, entry := range index.entries {
-			visit(entry, index.environment)
+	return index.useView(ctx, nil, func(view *indexView) {
+		for _, entry := range view.entries {
+			visit(entry, view.environment)
 		}
 	})
 }
 
-func (c *controller) getNodeUsage(ctx context.Context, mapVersion uint64) (UsageReport, error) {
+func (inspector *volumeInspector) getNodeUsage(ctx context.Context, mapVersion uint64) (UsageReport, error) {
 	report := UsageReport{Nodes: map[topology.NodeID]NodeUsage{}}
-	err := c.visitVolumes(ctx, mapVersion, func(entry *indexEntry, environment planner.Environment) {
-		report.addVolume(environment.Map, entry)
+	err := inspector.index.visitVolumes(ctx, mapVersion, func(entry *indexEntry, environment planner.Environment) {
+		report.addVolume(environment.Map, &entry.state, entry.step)
 	})
 	return report, err
 }
 
-func (report *UsageReport) addVolume(clusterMap *cluster.Map, entry *indexEntry) {
-	state, isDraining := &entry.state, false
-	operation := state.Operation
+// addVolume takes the next step of the volume.
+func (report *UsageReport) addVolume(clusterMap *cluster.Map, state *metadata.VolumeState, step planner.Step) {
+	operation, isDraining := state.Operation, false
 	for index, listed := range state.ListAllShards() {
 		usage, byteCount := NodeUsage{ShardCount: 1}, state.Usage.GetStoredBytes(listed.Role)
 		if index < len(state.Shards) {
@@ -88,10 +81,10 @@ func (report *UsageReport) addVolume(clusterMap *cluster.Map, entry *indexEntry)
 		isDraining = isDraining || clusterMap.Nodes[listed.Node].Intent.IsDraining
 	}
 	if isDraining {
-		report.Drain.addVolume(state.ID, entry.step.OmitBlockedConversion())
+		report.Drain.addVolume(state.ID, step.OmitBlockedConversion())
 	}
 	if operation.IsMove() {
-		report.Moves.addVolume(state.ID, entry.step)
+		report.Moves.addVolume(state.ID, step)
 	}
 }
 
@@ -101,27 +94,6 @@ func (report *UsageReport) addUsage(id topology.NodeID, added NodeUsage) {
 	usage.StoredBytes += added.StoredBytes
 	usage.PlannedBytes += added.PlannedBytes
 	report.Nodes[id] = usage
-}
-
-// callTablets calls method on all object tablets, and add on one response at a time.
-func callTablets[Request, Response any](
-	ctx context.Context, client *mapclient.Client, clusterMap *cluster.Map, method tablet.Method[Request, Response], request Request, add func(Response),
-) error {
-	var mutex sync.Mutex
-	var calls errgroup.Group
-	calls.SetLimit(summaryConcurrency)
-	for _, id := range clusterMap.ListObjectTablets() {
-		calls.Go(func() error {
-			response, err := method.Call(ctx, client.Router, id, request)
-			if err == nil {
-				mutex.Lock()
-				defer mutex.Unlock()
-				add(response)
-			}
-			return err
-		})
-	}
-	return calls.Wait()
 }
 
 // CollectNodeUsage adds up the usage of all object tablets.
@@ -215,20 +187,20 @@ func newNodeSet(ids ...topology.NodeID) map[topology.NodeID]bool {
 	return set
 }
 
-func (c *controller) previewNodes(ctx context.Context, request PreviewRequest) (*Preview, error) {
+func (inspector *volumeInspector) previewNodes(ctx context.Context, request PreviewRequest) (*Preview, error) {
 	selected, stopped := newNodeSet(request.Nodes...), newNodeSet(slices.Concat(request.Nodes, request.AlsoStopped)...)
 	var entries []*indexEntry
-	err := c.visitVolumes(ctx, request.MapVersion, func(entry *indexEntry, _ planner.Environment) {
+	err := inspector.index.visitVolumes(ctx, request.MapVersion, func(entry *indexEntry, _ planner.Environment) {
 		if entry.state.ContainsShard(func(listed metadata.Shard) bool { return selected[listed.Node] }) {
 			entries = append(entries, new(*entry))
 		}
 	})
-	clusterMap := c.cluster.GetMap()
-	preview, draining := newPreview(), c.getEnvironment(clusterMap.PreviewNodes(request.Nodes, cluster.NewDrainChange(request.AllowsOtherCohorts)))
+	clusterMap := inspector.cluster.GetMap()
+	preview, draining := newPreview(), inspector.index.getEnvironment(clusterMap.PreviewNodes(request.Nodes, cluster.NewDrainChange(request.AllowsOtherCohorts)))
 	for id, byteCount := range request.TakenBytes {
 		subtractFreeBytes(draining.Map, id, byteCount)
 	}
-	c.index.limiter.visitEntries(entries, func(entry *indexEntry) {
+	visitErr := inspector.index.visitEntries(entries, func(entry *indexEntry) {
 		if !entry.state.IsSealed {
 			preview.OpenCount++
 		}
@@ -255,7 +227,7 @@ func (c *controller) previewNodes(ctx context.Context, request PreviewRequest) (
 			preview.Refusals.addVolume(entry.state.ID, step)
 		}
 	})
-	return preview, cmp.Or(err, c.index.limiter.term.Err())
+	return preview, cmp.Or(err, visitErr)
 }
 
 // GetRequiredTolerance returns the fault tolerance that a volume or tablet must have after a stop. A stop may use all

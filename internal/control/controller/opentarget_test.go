@@ -49,7 +49,7 @@ func TestOpenVolumesFollowTheWriteRate(t *testing.T) {
 
 func TestBusyTabletWritesToEveryNode(t *testing.T) {
 	const nodeCount, volumeCount = 300, 300 / 15
-	leader, a := tablettest.StartLeader(t), newClientAllocator(newRackMap(12, slices.Repeat([]int{20}, 15)...))
+	leader, a := tablettest.StartLeader(t), newClientSelector(newRackMap(12, slices.Repeat([]int{20}, 15)...))
 	a.clusterMap.Settings.TabletCount, a.openTarget = 256, volumeCount
 	for range volumeCount {
 		index, err := serveRingIndex(t.Context(), leader, tablet.RequestID{}, a.Kind)

@@ -13,7 +13,6 @@ import (
 	"restripe/internal/cluster/mapclient"
 	"restripe/internal/metadata"
 	"restripe/internal/tablet"
-	"restripe/internal/tablet/routing"
 )
 
 // deliveryInterval is the time in which an outbox collects a batch. It adds to the garbage delay of foreign contents.
@@ -31,9 +30,9 @@ func FlushOutboxes(ctx context.Context, client *mapclient.Client, clusterMap *cl
 	return callTablets(ctx, client, clusterMap, flushOutboxMethod, metadata.Empty{}, func(metadata.Empty) {})
 }
 
-func newOutbox(lineage *lineageKeeper, router *routing.Router) metadata.Outbox {
-	return metadata.Outbox{Leader: lineage.leader, Router: router, ConfirmLineage: func(ctx context.Context) error {
-		_, err := lineage.confirmLineage(ctx)
+func (collector *garbageCollector) newOutbox() metadata.Outbox {
+	return metadata.Outbox{Leader: collector.leader, Router: collector.cluster.Router, ConfirmLineage: func(ctx context.Context) error {
+		_, err := collector.lineage.confirmLineage(ctx)
 		return err
 	}}
 }
@@ -83,9 +82,9 @@ func (deliveries *deliverer) runDeliveries(ctx context.Context, outbox metadata.
 	})
 }
 
-func (c *controller) flushOutbox(ctx context.Context, _ metadata.Empty) (metadata.Empty, error) {
-	if err := c.prepareCollection(ctx); err != nil {
+func (collector *garbageCollector) flushOutbox(ctx context.Context, _ metadata.Empty) (metadata.Empty, error) {
+	if err := collector.prepareCollection(ctx); err != nil {
 		return metadata.Empty{}, err
 	}
-	return metadata.Empty{}, newOutbox(c.lineage, c.cluster.Router).DeliverMessages(ctx)
+	return metadata.Empty{}, collector.newOutbox().DeliverMessages(ctx)
 }

@@ -15,8 +15,11 @@ import (
 // GetTabletReport returns what the status of the cluster needs from an object tablet.
 const GetTabletReport tablet.Method[TabletReportRequest, TabletReport] = "controller.GetTabletReport"
 
+// maxPassInterval bounds the delay of the steps that only the passing of time makes due.
+const maxPassInterval = 2 * time.Second
+
 // maxSummaryAge is the age from which a published summary is outdated, because the scheduler is not keeping up.
-const maxSummaryAge = idlePassInterval + 15*time.Second
+const maxSummaryAge = maxPassInterval + 15*time.Second
 
 // TabletReportRequest asks for a report under a cluster map of at least MapVersion.
 type TabletReportRequest struct {
@@ -70,11 +73,11 @@ func (publisher *summaryPublisher) getBasis(clusterMap *cluster.Map) summaryBasi
 	return summaryBasis{clusterMap, publisher.damageCount.Load()}
 }
 
-// publishSummary requires index.mutex.
-func (publisher *summaryPublisher) publishSummary(index *volumeIndex, basis summaryBasis) {
+// publishSummary requires the mutex of the index.
+func (publisher *summaryPublisher) publishSummary(view *indexView, basis summaryBasis) {
 	published := &publishedSummary{basis, newSummary(), time.Now()}
-	for _, entry := range index.entries {
-		published.summary.addVolume(entry)
+	for _, entry := range view.entries {
+		entry.addToSummary(&published.summary)
 	}
 	publisher.latest.Store(published)
 	publisher.published.Notify()
@@ -117,36 +120,34 @@ func countDamagedShards(volume *metadata.Volume) (damagedCount int) {
 	return damagedCount
 }
 
-func (c *controller) getTabletReport(ctx context.Context, request TabletReportRequest) (report TabletReport, err error) {
+func (inspector *volumeInspector) getTabletReport(ctx context.Context, request TabletReportRequest) (report TabletReport, err error) {
 	if request.UsesPublishedSummary {
-		report, err = c.readPublishedSummary(ctx, request)
+		report, err = inspector.readPublishedSummary(ctx, request)
 	} else {
-		report.Summary, err = c.getSummary(ctx, SummaryRequest{MapVersion: request.MapVersion})
+		report.Summary, err = inspector.getSummary(ctx, SummaryRequest{MapVersion: request.MapVersion})
 	}
 	if err != nil {
 		return report, err
 	}
-	report.Summary.Outbox = c.deliveries.getBacklog()
-	report.Membership, err = c.getMembership(c.leader)
+	report.Summary.Outbox = inspector.collector.getOutboxBacklog()
+	report.Membership, err = inspector.getMembership()
 	return report, err
 }
 
 // readPublishedSummary reads through the quorum, so a deposed leader does not answer.
-func (c *controller) readPublishedSummary(ctx context.Context, request TabletReportRequest) (TabletReport, error) {
-	clusterMap, err := c.cluster.SyncMapToVersion(ctx, request.MapVersion)
+func (inspector *volumeInspector) readPublishedSummary(ctx context.Context, request TabletReportRequest) (TabletReport, error) {
+	clusterMap, err := inspector.cluster.SyncMapToVersion(ctx, request.MapVersion)
 	if err != nil {
 		return TabletReport{}, err
 	}
-	c.publisher.waitForCurrentSummary(ctx, clusterMap, request.MaxPassWait, c.wakeScheduler)
-	return tablet.View(ctx, c.leader, func(reader tablet.Reader) (report TabletReport, err error) {
-		published := c.publisher.latest.Load()
-		if published == nil {
-			return TabletReport{IsOutdated: true, IsSummaryMissing: true}, nil
+	inspector.index.waitForPublishedSummary(ctx, clusterMap, request.MaxPassWait)
+	return tablet.View(ctx, inspector.leader, func(reader tablet.Reader) (report TabletReport, err error) {
+		report = inspector.index.getPublishedReport(clusterMap)
+		if report.IsSummaryMissing {
+			return report, nil
 		}
-		report.SummaryAge = time.Since(published.publishedAt)
-		report.Summary, report.IsOutdated = c.publisher.getSummary(clusterMap)
 		report.Summary.Converted, err = metadata.GetConvertedTotals(reader, clusterMap.Wave.ID)
-		return report, cmp.Or(err, c.mover.readSummary(reader, &report.Summary.Packing))
+		return report, cmp.Or(err, inspector.compactor.readSummary(reader, &report.Summary.Packing))
 	})
 }
 
@@ -157,4 +158,21 @@ func SumReports(reports []TabletReport) Summary {
 		total.addSummary(report.Summary)
 	}
 	return total
+}
+
+// waitForPublishedSummary returns once the published summary is not outdated under clusterMap, or after timeout.
+func (index *volumeIndex) waitForPublishedSummary(ctx context.Context, clusterMap *cluster.Map, timeout time.Duration) {
+	index.publisher.waitForCurrentSummary(ctx, clusterMap, timeout, index.requestPass)
+}
+
+// getPublishedReport never blocks. It returns the summary of the latest pass and its age, without a Membership. The
+// caller must not change the summary's maps or slices.
+func (index *volumeIndex) getPublishedReport(clusterMap *cluster.Map) TabletReport {
+	published := index.publisher.latest.Load()
+	if published == nil {
+		return TabletReport{IsOutdated: true, IsSummaryMissing: true}
+	}
+	report := TabletReport{SummaryAge: time.Since(published.publishedAt)}
+	report.Summary, report.IsOutdated = index.publisher.getSummary(clusterMap)
+	return report
 }

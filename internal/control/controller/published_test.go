@@ -26,9 +26,6 @@ func TestPublishedSummaryIsOutdatedByLossOfRedundancy(t *testing.T) {
 	}
 	require.True(t, isOutdated(clusterMap), "before the first pass")
 
-	// The index stays locked, as during a long pass.
-	index.mutex.Lock()
-	defer index.mutex.Unlock()
 	publisher.publishSummary(index, publisher.getBasis(clusterMap))
 	summary, _ := publisher.getSummary(clusterMap)
 	require.Equal(t, map[int]int64{3: volumeCount * 12 << 20}, summary.LogicalBytesByFaultTolerance)

@@ -68,7 +68,7 @@ func (ramp *buildRamp) waitForTurn(ctx context.Context) error {
 }
 
 // selectRamp gives repairs a ramp of their own, so that they wait for no conversion and no move.
-func (limits processLimits) selectRamp(step planner.Step) *buildRamp {
+func (limits *processLimits) selectRamp(step planner.Step) *buildRamp {
 	if step.Class == qos.ClassRepair && !step.IsMove {
 		return limits.repairRamp
 	}
@@ -78,11 +78,4 @@ func (limits processLimits) selectRamp(step planner.Step) *buildRamp {
 // beginsCappedBuild reports whether step begins an operation that has jobs, in a class that has a cap.
 func beginsCappedBuild(step planner.Step, clusterMap *cluster.Map) bool {
 	return step.Action == planner.Begin && !step.Next.Operation.IsBuilt && getCapShare(clusterMap, step.Class) < 1
-}
-
-func getCapShare(clusterMap *cluster.Map, class qos.Class) float64 {
-	if class == qos.ClassRepair {
-		return clusterMap.Settings.RepairCap
-	}
-	return clusterMap.Settings.ConversionCap
 }

@@ -39,8 +39,8 @@ type RebalancePlan struct {
 }
 
 // listMovableVolumes puts the largest first, so that the small ones can even out what remains.
-func (c *controller) listMovableVolumes(ctx context.Context, mapVersion uint64) (entries []*indexEntry, movingCount int, err error) {
-	err = c.visitVolumes(ctx, mapVersion, func(entry *indexEntry, environment planner.Environment) {
+func (converter *volumeConverter) listMovableVolumes(ctx context.Context, mapVersion uint64) (entries []*indexEntry, movingCount int, err error) {
+	err = converter.index.visitVolumes(ctx, mapVersion, func(entry *indexEntry, environment planner.Environment) {
 		if rebalance := environment.Map.Rebalance; entry.state.Operation.IsMove() {
 			movingCount++
 		} else if !rebalance.IsRunning() || entry.state.CreatedAt.Before(rebalance.StartedAt) {
@@ -53,24 +53,25 @@ func (c *controller) listMovableVolumes(ctx context.Context, mapVersion uint64) 
 	return entries, movingCount, err
 }
 
-func (c *controller) planRebalance(ctx context.Context, request RebalanceRequest) (plan RebalancePlan, err error) {
-	entries, movingCount, err := c.listMovableVolumes(ctx, request.MapVersion)
+func (converter *volumeConverter) planRebalance(ctx context.Context, request RebalanceRequest) (plan RebalancePlan, err error) {
+	entries, movingCount, err := converter.listMovableVolumes(ctx, request.MapVersion)
 	if err != nil {
 		return plan, err
 	}
-	environment := c.getEnvironment(c.cluster.GetMap())
+	environment := converter.index.getEnvironment(converter.cluster.GetMap())
 	rebalancer, isDryRun := planner.NewRebalancer(environment, request.Balance), request.MaxBeginCount == 0
 	plan.Balance = rebalancer.ChangedLoads
-	maxBeginCount := min(request.MaxBeginCount, c.getWorkerLimit(environment.Map, qos.ClassRepair)-movingCount)
+	maxBeginCount := min(request.MaxBeginCount, converter.shares.getClassLimit(environment.Map, qos.ClassRepair)-movingCount)
 	var runners []*stepRunner
-	c.index.limiter.visitEntries(entries, func(entry *indexEntry) {
+	visitErr := converter.index.visitEntries(entries, func(entry *indexEntry) {
 		if !isDryRun && len(runners) >= maxBeginCount {
 			return
 		}
 		if step, byteCount := rebalancer.PlanMove(entry.state); !step.IsIdle() {
 			plan.Planned.addVolume(entry.state.ID, entry.explainWait(step))
-			if plan.PlannedBytes += byteCount; !isDryRun && step.Action == planner.Begin && environment.Map.Rebalance.IsRunning() {
-				runners = append(runners, &stepRunner{controller: c, state: entry.state, environment: environment, step: step})
+			plan.PlannedBytes += byteCount
+			if !isDryRun && step.Action == planner.Begin && environment.Map.Rebalance.IsRunning() {
+				runners = append(runners, converter.newStepRunner(entry.state, environment, step))
 			}
 		}
 	})
@@ -80,9 +81,9 @@ func (c *controller) planRebalance(ctx context.Context, request RebalanceRequest
 			return plan, err
 		}
 		plan.BegunCount++
-		c.wakeScheduler()
+		converter.index.requestPass()
 	}
-	return plan, c.index.limiter.term.Err()
+	return plan, visitErr
 }
 
 // RunRebalancePass asks the tablets in turn, so that each sees the moves of the earlier ones. maxBeginCount is that
@@ -124,8 +125,4 @@ func (entry *indexEntry) explainWait(move planner.Step) planner.Step {
 // isRepairDue is true for a repair that has not failed. Moves stand still while their tablet has one.
 func (entry *indexEntry) isRepairDue() bool {
 	return entry.step.Class == qos.ClassRepair && !entry.step.IsMove && entry.step.Reason == ""
-}
-
-func (c *controller) mustYield(step planner.Step) bool {
-	return step.IsMove && c.hasDueRepairs.Load()
 }

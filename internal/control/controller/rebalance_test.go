@@ -24,7 +24,7 @@ func benchmarkMessage[Message any](b *testing.B, name string, message Message) {
 // BenchmarkRebalancePass measures one tablet's part of a pass, with 4,000 nodes and 1,000 volumes.
 func BenchmarkRebalancePass(b *testing.B) {
 	const nodeBytes = 20e12
-	index := newTestIndex(4000, 1000)
+	index := newTestView(4000, 1000)
 	balance, usage := planner.Balance{}, UsageReport{Nodes: map[topology.NodeID]NodeUsage{}}
 	// Real node IDs are random, so they take 8 bytes.
 	sentBalance := planner.Balance{}
@@ -33,7 +33,7 @@ func BenchmarkRebalancePass(b *testing.B) {
 		sentBalance[^id] = balance[id]
 	}
 	for _, entry := range index.entries {
-		usage.addVolume(index.environment.Map, entry)
+		usage.addVolume(index.environment.Map, &entry.state, entry.step)
 	}
 	benchmarkMessage(b, "loads", RebalanceRequest{Balance: sentBalance})
 	benchmarkMessage(b, "usage", usage)
@@ -42,7 +42,7 @@ func BenchmarkRebalancePass(b *testing.B) {
 			for b.Loop() {
 				rebalancer := planner.NewRebalancer(index.environment, maps.Clone(balance))
 				for _, entry := range index.entries {
-					if entry.layout.isShared == isShared {
+					if _, spansCohorts := planner.GetPrimaryCohort(index.environment.Map, &entry.state.Volume); spansCohorts == isShared {
 						rebalancer.PlanMove(entry.state)
 					}
 				}

@@ -20,7 +20,7 @@ const clientMethodPrefix = "metadata."
 // It also tells the budget of the calls of clients.
 func (service *Service) CheckLeader(ctx context.Context, leader *tablet.Leader, method string) error {
 	if strings.HasPrefix(method, clientMethodPrefix) {
-		service.limits.budget.RecordClientCall()
+		service.budget.RecordClientCall()
 	}
 	id := leader.GetID()
 	recordedIndex := service.cluster.GetMap().Tablets[id].MembershipIndex

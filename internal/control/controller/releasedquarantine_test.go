@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"log/slog"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -22,23 +21,23 @@ import (
 
 // quarantineFixture is a leader whose cached map has a quarantine, and one shard file of an empty volume.
 type quarantineFixture struct {
-	*controller
-	root  *stubRoot
-	store *shardstore.Store
-	node  cluster.Node
-	state metadata.VolumeState
+	*volumeConverter
+	orphans *orphanSelector
+	root    *stubRoot
+	store   *shardstore.Store
+	node    cluster.Node
+	state   metadata.VolumeState
 }
 
 func newQuarantineFixture(t *testing.T) *quarantineFixture {
 	root := &stubRoot{}
-	c, endpoint := startConfirmedController(t, root)
-	c.index, c.logger = newVolumeIndex(bulkLimiter{}), slog.Default()
+	c, endpoint := startConfirmedTerm(t, root)
 	store, err := shardstore.Open(shardstore.Options{Directory: "shards", FileSystem: memfs.New()})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, store.Close()) })
 	shardservice.Register(endpoint.Server, endpoint.Client, endpoint.Peer.ID, store,
 		shardservice.NewLineageGuard(storage.Lineage{}, func(storage.Lineage) error { return nil }))
-	fixture := &quarantineFixture{controller: c, root: root, store: store, node: cluster.Node{
+	fixture := &quarantineFixture{volumeConverter: newTestConverter(t, c), orphans: newOrphanSelector(newSweeperDependencies(c)), root: root, store: store, node: cluster.Node{
 		NodeInfo: cluster.NodeInfo{ID: endpoint.Peer.ID, Address: endpoint.Peer.Address, Roles: []config.Role{config.RoleStorage}}, State: cluster.NodeUp,
 	}}
 
@@ -73,12 +72,10 @@ func (fixture *quarantineFixture) setRootMap(version uint64, hasQuarantine bool)
 
 // deleteVolume runs a step that was decided under the cached map, and the pass that finishes its deletions.
 func (fixture *quarantineFixture) deleteVolume(t *testing.T) {
-	runner := &stepRunner{
-		controller: fixture.controller, state: fixture.state, step: planner.Step{Action: planner.Delete},
-		environment: planner.Environment{Map: fixture.cluster.GetMap()},
-	}
+	environment := planner.Environment{Map: fixture.cluster.GetMap()}
+	runner := fixture.newStepRunner(fixture.state, environment, planner.Step{Action: planner.Delete})
 	require.NoError(t, runner.runStep(t.Context(), t.Context()))
-	require.NoError(t, fixture.finishDeletions(t.Context()))
+	require.NoError(t, fixture.deletions.finishDeletions(t.Context()))
 	require.False(t, fixture.deletions.hasPendingDeletions())
 }
 
@@ -94,14 +91,16 @@ func TestSweepFindsOrphansBeforeTheLeaderHasSeenTheRelease(t *testing.T) {
 	ids := fixture.listFiles(t)
 	require.Len(t, ids, 1, "a quarantined file")
 	query := orphanQuery{Shards: ids, Nodes: []topology.NodeID{fixture.node.ID}}
-	reply, err := fixture.selectConfirmedOrphans(t.Context(), query)
+	reply, err := fixture.orphans.selectConfirmedOrphans(t.Context(), query)
 	require.NoError(t, err)
 	require.Empty(t, reply.Orphans)
 
 	fixture.setRootMap(2, false)
-	reply, err = fixture.selectConfirmedOrphans(t.Context(), query)
+	reply, err = fixture.orphans.selectConfirmedOrphans(t.Context(), query)
 	require.NoError(t, err)
-	require.Equal(t, []shardFile{{Shard: ids[0], Node: fixture.node.ID}}, reply.Orphans)
+	require.Len(t, reply.Orphans, 1)
+	require.Equal(t, ids[0], reply.Orphans[0].Shard)
+	require.Equal(t, fixture.node.ID, reply.Orphans[0].Node)
 }
 
 // The sweeps of the release may have passed before the step commits.

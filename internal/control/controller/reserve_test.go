@@ -22,19 +22,19 @@ import (
 )
 
 func TestNewVolumeIgnoresPolicyOfCohortThatIsTooSmall(t *testing.T) {
-	clusterMap := newTestIndex(rackCount*cohortCount, 0).environment.Map
+	clusterMap := newTestMap(rackCount * cohortCount)
 	members := clusterMap.GetCohortSize("0").Nodes
 	clusterMap = clusterMap.PreviewNodes(cluster.ListNodeIDs(members[14:]), cluster.NewDrainChange(true))
 	clusterMap.Policies = map[string]cluster.Policy{"0": {Profile: erasure.Profile{DataCount: 6, ParityCount: 3}}}
 	for volumeIndex := range uint64(200) {
-		profile, _, err := (&allocator{clusterMap: clusterMap, allocationRequest: allocationRequest{use: shard.ClientUse}}).placeVolume(volumeIndex)
+		profile, _, err := (&volumeSelector{clusterMap: clusterMap, allocationRequest: allocationRequest{use: shard.ClientUse}}).placeVolume(volumeIndex)
 		require.NoError(t, err)
 		require.Equal(t, "12+3", profile.String())
 	}
 }
 
 func TestNewVolumeIsNotSharedWithACohortThatIsTooSmall(t *testing.T) {
-	clusterMap := newTestIndex(rackCount*cohortCount, 0).environment.Map
+	clusterMap := newTestMap(rackCount * cohortCount)
 	clusterMap = clusterMap.PreviewNodes(cluster.ListNodeIDs(clusterMap.GetCohortSize("0").Nodes[14:]), cluster.NewDrainChange(true))
 	// As in a cluster of two cohorts, cohort 1 has no spare node, and all others are draining.
 	drained := clusterMap.ListNodes(func(node cluster.Node) bool { return node.Cohort != "0" && node.Cohort != "1" })
@@ -42,7 +42,7 @@ func TestNewVolumeIsNotSharedWithACohortThatIsTooSmall(t *testing.T) {
 	clusterMap = clusterMap.PreviewNodes(cluster.ListNodeIDs(drained), cluster.NewDrainChange(true))
 	clusterMap.Policies = map[string]cluster.Policy{"1": {Profile: erasure.Profile{DataCount: 6, ParityCount: 3}}}
 	for volumeIndex := range uint64(200) {
-		profile, nodes, err := (&allocator{clusterMap: clusterMap, allocationRequest: allocationRequest{use: shard.ClientUse}}).placeVolume(volumeIndex)
+		profile, nodes, err := (&volumeSelector{clusterMap: clusterMap, allocationRequest: allocationRequest{use: shard.ClientUse}}).placeVolume(volumeIndex)
 		require.NoError(t, err)
 		require.Equal(t, "6+3", profile.String())
 		for _, id := range nodes {
@@ -54,13 +54,13 @@ func TestNewVolumeIsNotSharedWithACohortThatIsTooSmall(t *testing.T) {
 // The busiest source of a split sets its duration, and staging volumes are not split.
 func TestStagingVolumesKeepTheSourcesOfASplitEven(t *testing.T) {
 	const nodeCount = 18
-	leader, clusterMap := tablettest.StartLeader(t), newTestIndex(nodeCount, 0).environment.Map
+	leader, clusterMap := tablettest.StartLeader(t), newTestMap(nodeCount)
 	clusterMap.Settings.TabletCount = 1
 	sourceCounts := map[topology.NodeID]int{}
 	for _, kind := range slices.Repeat([]metadata.VolumeKind{metadata.GeneralVolume, metadata.StagingVolume}, nodeCount) {
 		volume, err := tablet.Update(t.Context(), leader, tablet.RequestID{}, "", func(transaction *tablet.Transaction) (metadata.Volume, error) {
 			request := allocationRequest{ReservationRequest: ReservationRequest{Kind: kind}, use: shard.ClientUse}
-			volume, _, err := (&allocator{tabletID: 1, transaction: transaction, clusterMap: clusterMap, allocationRequest: request}).createVolume()
+			volume, _, err := (&volumeSelector{tabletID: 1, transaction: transaction, clusterMap: clusterMap, allocationRequest: request}).createVolume()
 			return volume, err
 		})
 		require.NoError(t, err)
@@ -75,25 +75,25 @@ func TestStagingVolumesKeepTheSourcesOfASplitEven(t *testing.T) {
 
 func TestBatchOfReservationsTakesConsecutiveBlocksUntilAVolumeIsExhausted(t *testing.T) {
 	const capacityBlocks, blockCount = 95, 10
-	leader, service := tablettest.StartLeader(t), &Service{cluster: mapclient.New(nil, nil)}
-	clusterMap := service.cluster.GetMap()
-	*clusterMap = *newTestIndex(18, 0).environment.Map
+	leader, client := tablettest.StartLeader(t), mapclient.New(nil, nil)
+	clusterMap := client.GetMap()
+	*clusterMap = *newTestMap(18)
 	for id, node := range clusterMap.Nodes {
 		node.CapacityBytes = 1 << 40
 		clusterMap.Nodes[id] = node
 	}
 	clusterMap.Settings.VolumeSize = capacityBlocks * shard.BlockSize * int64(clusterMap.Settings.Code.DataSlots)
-	c := &controller{Service: service, leader: leader}
+	allocator := newBlockAllocator(leader, client, nil)
 	request := allocationRequest{ReservationRequest: ReservationRequest{BlockCount: blockCount}, openTarget: 1}
-	_, err := c.reserveBatch(t.Context(), []allocationRequest{request})
+	_, err := allocator.reserveBatch(t.Context(), []allocationRequest{request})
 	require.ErrorIs(t, err, errNeedsNewVolume)
 	require.NoError(t, metadata.UpdateLocally(t.Context(), leader, "", func(transaction *tablet.Transaction) error {
-		_, err := c.newAllocator(transaction, request, nil).reserveBlocks(true)
+		_, err := allocator.newSelector(transaction, request, nil).reserveBlocks(true)
 		return err
 	}))
 	nextBlock := int64(blockCount)
 	for _, batch := range []struct{ requestCount, expectedCount int }{{3, 3}, {20, 6}} {
-		results, err := c.reserveBatch(t.Context(), slices.Repeat([]allocationRequest{request}, batch.requestCount))
+		results, err := allocator.reserveBatch(t.Context(), slices.Repeat([]allocationRequest{request}, batch.requestCount))
 		require.NoError(t, err)
 		require.Len(t, results, batch.expectedCount)
 		for _, result := range results {
@@ -102,7 +102,7 @@ func TestBatchOfReservationsTakesConsecutiveBlocksUntilAVolumeIsExhausted(t *tes
 			nextBlock += blockCount
 		}
 	}
-	_, err = c.reserveBatch(t.Context(), []allocationRequest{request})
+	_, err = allocator.reserveBatch(t.Context(), []allocationRequest{request})
 	require.ErrorIs(t, err, errNeedsNewVolume)
 }
 

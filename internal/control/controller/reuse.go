@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 	"errors"
+	"log/slog"
 
 	"restripe/internal/base/errkind"
 	"restripe/internal/metadata"
@@ -14,15 +15,14 @@ import (
 // If the volume is open, its records have regressed by an unknown distance, so its next blocks would be refused too.
 const ReportReuse tablet.Method[shard.VolumeID, metadata.Empty] = "controller.ReportReuse"
 
-func (c *controller) reportReuse(ctx context.Context, id shard.VolumeID) (metadata.Empty, error) {
-	defer c.wakeScheduler()
-	defer c.index.markChanged(id)
+func (allocator *blockAllocator) reportReuse(ctx context.Context, id shard.VolumeID) (metadata.Empty, error) {
+	defer allocator.onSeal(id)
 	// The index must not be marked before the outcome is known, even if the caller gives up.
-	wasOpen, err := tablet.Update(context.WithoutCancel(ctx), c.leader, tablet.RequestID{}, "", func(transaction *tablet.Transaction) (bool, error) {
+	wasOpen, err := tablet.Update(context.WithoutCancel(ctx), allocator.leader, tablet.RequestID{}, "", func(transaction *tablet.Transaction) (bool, error) {
 		return sealVolume(transaction, id)
 	})
 	if wasOpen {
-		c.logger.Error("sealed a volume whose blocks were issued before, which means that the metadata has regressed", "volume", id)
+		slog.Error("sealed a volume whose blocks were issued before, which means that the metadata has regressed", "tablet", allocator.leader.GetID(), "volume", id)
 	}
 	return metadata.Empty{}, err
 }

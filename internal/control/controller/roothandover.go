@@ -60,14 +60,14 @@ func (service *Service) handOverWithoutRoot(ctx context.Context, leader *tablet.
 
 // findVoterWithRoot returns the current voter that answers checkRootMethod first.
 func (service *Service) findVoterWithRoot(ctx context.Context, leader *tablet.Leader) (voter topology.Peer, isFound bool) {
-	return service.findVoter(ctx, leader, rootCheckTimeout, func(ctx context.Context, voter topology.Peer) error {
+	return findVoter(ctx, leader, rootCheckTimeout, func(ctx context.Context, voter topology.Peer) error {
 		_, err := checkRootMethod.Call(ctx, service.cluster.RPC, voter, metadata.Empty{})
 		return err
 	})
 }
 
 // findVoter returns the other current voter that passes check first. It does not use the map, which may be obsolete or missing.
-func (service *Service) findVoter(
+func findVoter(
 	ctx context.Context, leader *tablet.Leader, timeout time.Duration, check func(context.Context, topology.Peer) error,
 ) (voter topology.Peer, isFound bool) {
 	ctx, cancel := clock.WithRunningTimeout(qos.WithClass(ctx, qos.ClassControl), timeout)
@@ -77,7 +77,7 @@ func (service *Service) findVoter(
 	for _, member := range members {
 		go func() {
 			var result *topology.Peer
-			if member.IsVoter && member.IsCurrent && member.Peer.ID != service.self {
+			if member.IsVoter && member.IsCurrent && member.Peer.ID != leader.GetNodeID() {
 				if check(ctx, member.Peer) == nil {
 					result = &member.Peer
 				}

@@ -1,6 +1,9 @@
 package controller
 
 import (
+	"context"
+	"log/slog"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -15,7 +18,7 @@ import (
 )
 
 func TestPacedStepFollowsTheLatestMap(t *testing.T) {
-	index := newTestIndex(3*rackCount, 1)
+	index := newTestView(3*rackCount, 1)
 	state, healthy := index.entries[0].state, index.environment
 	degraded := newRackEnvironment(healthy, healthy.Map.Nodes[state.Shards[0].Node].Rack, cluster.NodeLost)
 	runner := &stepRunner{state: state, environment: degraded, step: planner.Decide(state, degraded)}
@@ -29,8 +32,8 @@ func TestPacedStepFollowsTheLatestMap(t *testing.T) {
 
 // newCappedSplit returns an open volume, and an environment in which a capped wave splits it.
 func newCappedSplit(t *testing.T) (metadata.VolumeState, planner.Environment) {
-	index := newTestIndex(2*rackCount*cohortCount, 1)
-	state, environment := index.entries[0].state, index.environment
+	states, environment := newTestVolumes(2*rackCount*cohortCount, 1)
+	state := states[0]
 	state.IsSealed = false
 	environment.Map.Settings.ConversionCap, environment.Map.Settings.RepairCap = 0.1, 0.3
 	config, err := reconfig.PlanWave(environment.Map, cluster.WaveRequest{Profile: erasure.Profile{DataCount: 6, ParityCount: 3}, Cohorts: []string{"0"}}, environment.Now)
@@ -89,4 +92,48 @@ func TestRepairCommitsBeforeThePunchBacklog(t *testing.T) {
 	require.Equal(t, qos.ClassRepair, commit.Class)
 	state.Volume = *commit.Next
 	require.Equal(t, planner.Punch, planner.Decide(state, environment).Action)
+}
+
+// newTestView returns a decided view of newTestVolumes.
+func newTestView(nodeCount, volumeCount int) *indexView {
+	states, environment := newTestVolumes(nodeCount, volumeCount)
+	view := newIndexView(context.Background(), newTestBudget())
+	for _, state := range states {
+		view.entries[state.ID] = &indexEntry{state: state}
+	}
+	view.updateDecisions(environment, nil)
+	return view
+}
+
+func newTestWorkers() *workerTable { return newWorkerTable(newWorkShares(), &backoffTable{}) }
+
+// newTestConverter has an index only for its backoffs, unless term has a leader.
+func newTestConverter(t *testing.T, term *testTerm) *volumeConverter {
+	return newVolumeConverter(converterDependencies{
+		leader: term.leader, cluster: term.cluster, storage: term.storage, lineage: term.lineage, logger: slog.Default(),
+		limits: newProcessLimits(newTestBudget(), 1), shares: newWorkShares(),
+		index:     newVolumeIndex(t.Context(), term.leader, term.cluster, newTestBudget()),
+		deletions: newDeletionTracker(newSweeperDependencies(term)),
+	})
+}
+
+func newSweeperDependencies(term *testTerm) sweeperDependencies {
+	return sweeperDependencies{
+		leader: term.leader, cluster: term.cluster, storage: term.storage, lineage: term.lineage, budget: newTestBudget(),
+	}
+}
+
+// newTestRunner returns a runner without a volume.
+func newTestRunner(t *testing.T, term *testTerm) *stepRunner {
+	return newTestConverter(t, term).newStepRunner(metadata.VolumeState{}, planner.Environment{}, planner.Step{})
+}
+func TestMostEndangeredVolumesAreRepairedFirst(t *testing.T) {
+	index := newTestView(3*rackCount, 100)
+	index.updateDecisions(newRackEnvironment(newRackEnvironment(index.environment, "0", cluster.NodeLost), "1", cluster.NodeLost), nil)
+	var tolerances []int
+	for _, entry := range listRunnable(index) {
+		require.Equal(t, qos.ClassRepair, entry.step.Class)
+		tolerances = append(tolerances, entry.getFaultTolerance())
+	}
+	require.Equal(t, []int{1, 2}, slices.Compact(tolerances))
 }

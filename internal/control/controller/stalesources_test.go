@@ -61,7 +61,7 @@ func TestMoveIsPostponedIfTheShardsOfAnUnreadableSourceHaveChanged(t *testing.T)
 				return metadata.SwapVolume(transaction, volume, &next)
 			})
 
-			m := newMover(&controller{Service: &Service{}, leader: leader})
+			m := newTestMover(t, leader, newTestBudget())
 			outcome := pack.MemberResult{Failure: errkind.EncodeError(errkind.Corrupt.Errorf("too few shards to decode block 0"))}
 			err = m.handleReadOutcome(t.Context(), metadata.Member{Key: []byte("key"), Extent: extent}, &source, outcome)
 			require.Error(t, err)

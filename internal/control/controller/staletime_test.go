@@ -18,9 +18,8 @@ import (
 func TestRequestedCollectionCorrectsASuspendedClockFirst(t *testing.T) {
 	t.Parallel()
 	root := &stubRoot{}
-	c, _ := startConfirmedController(t, root)
-	c.index = newVolumeIndex(bulkLimiter{t.Context(), c.limits.budget})
-	c.mover = newMover(c)
+	term, _ := startConfirmedTerm(t, root)
+	c := newTestCollector(t, term)
 	root.delta.Store(&cluster.Delta{Version: 1, Config: &cluster.Config{FormatVersion: cluster.FormatVersion, CollectionEpoch: 1, CollectionRequestedAt: time.Now()}})
 	_, err := c.cluster.SyncMap(t.Context())
 	require.NoError(t, err)
@@ -44,9 +43,8 @@ func TestRequestedCollectionCorrectsASuspendedClockFirst(t *testing.T) {
 func TestRequestedCollectionFreesGarbageWithALaterTime(t *testing.T) {
 	t.Parallel()
 	root := &stubRoot{}
-	c, _ := startConfirmedController(t, root)
-	c.index = newVolumeIndex(bulkLimiter{t.Context(), c.limits.budget})
-	c.mover = newMover(c)
+	term, _ := startConfirmedTerm(t, root)
+	c := newTestCollector(t, term)
 	config := cluster.Config{FormatVersion: cluster.FormatVersion, Settings: metadata.Settings{GarbageDelay: time.Hour}}
 	config.RequestCollection(time.Now())
 	root.delta.Store(&cluster.Delta{Version: 1, Config: &config})
@@ -72,4 +70,11 @@ func TestRequestedCollectionFreesGarbageWithALaterTime(t *testing.T) {
 	})
 	require.NoError(t, err)
 	require.Zero(t, version, "the request has finished without the garbage entry")
+}
+
+func newTestCollector(t *testing.T, term *testTerm) *garbageCollector {
+	return newGarbageCollector(collectorDependencies{
+		leader: term.leader, cluster: term.cluster, storage: term.storage, lineage: term.lineage,
+		index: newVolumeIndex(t.Context(), term.leader, term.cluster, newTestBudget()),
+	})
 }

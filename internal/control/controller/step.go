@@ -34,7 +34,8 @@ const (
 
 // stepRunner performs the I/O of one step.
 type stepRunner struct {
-	*controller
+	*converterDependencies
+	workers     *workerTable
 	state       metadata.VolumeState
 	environment planner.Environment
 	step        planner.Step
@@ -75,8 +76,7 @@ func (runner *stepRunner) runStep(ctx, stepCtx context.Context) error {
 	runner.cancelAbandonedJobs(ctx, result.next)
 	dropped := planner.ListDroppedShards(volume, result.next)
 	if len(dropped) > 0 {
-		runner.deletionCount.Add(1)
-		defer runner.deletionCount.Add(-1)
+		defer runner.deletions.trackStep()()
 	}
 	err := metadata.UpdateLocally(ctx, runner.leader, "", func(transaction *tablet.Transaction) error {
 		metadata.RemoveFreedRows(transaction, volume.ID, result.punchedRows)
@@ -92,7 +92,7 @@ func (runner *stepRunner) runStep(ctx, stepCtx context.Context) error {
 	})
 	runner.index.markChanged(volume.ID)
 	if countDamagedShards(result.next) > countDamagedShards(volume) {
-		runner.publisher.recordDamage()
+		runner.index.noteDamage(volume.ID)
 	}
 	if err != nil {
 		return err
@@ -103,7 +103,7 @@ func (runner *stepRunner) runStep(ctx, stepCtx context.Context) error {
 	runner.deleteShards(stepCtx, dropped)
 	// A collection ends with this step and must leave no records. Other steps save the commit.
 	if runner.step.Action == planner.Delete {
-		return errors.Join(result.err, runner.removeDroppedRecords(ctx))
+		return errors.Join(result.err, runner.deletions.removeDroppedRecords(ctx))
 	}
 	return result.err
 }
@@ -126,7 +126,7 @@ func (runner *stepRunner) performIO(termCtx, ctx context.Context) stepResult {
 	case planner.Retire:
 		findings, err := runner.auditShards(ctx)
 		// The policy may have been reversed during the audit.
-		environment := runner.getEnvironment(runner.cluster.GetMap())
+		environment := runner.index.getEnvironment(runner.cluster.GetMap())
 		environment.FailedActions = runner.environment.FailedActions
 		if planner.Decide(runner.state, environment).Action != planner.Retire {
 			return stepResult{}
@@ -167,7 +167,7 @@ func (runner *stepRunner) callShards(shards []metadata.Shard, call func(index in
 			runner.logger.Warn("shard is damaged", "shard", runner.state.GetShardID(shards[index]), "error", failure)
 			findings[shards[index].Number], failures[index] = planner.FoundIncomplete, nil
 		default:
-			failures[index] = storageError{fmt.Errorf("node %s: %w", runner.environment.Map.Nodes[shards[index].Node].Name, failure)}
+			failures[index] = markStorageError(fmt.Errorf("node %s: %w", runner.environment.Map.Nodes[shards[index].Node].Name, failure))
 		}
 	}
 	return findings, errors.Join(failures...)
@@ -382,7 +382,7 @@ func (runner *stepRunner) scrubRows(ctx context.Context, usedSlots int, ranges s
 		}
 	}
 	if isViolated {
-		if foreign, err := runner.verifyDataShards(ctx, ranges); err != nil || len(foreign) > 0 {
+		if foreign, err := runner.verifier.verifyDataShards(ctx, &runner.state.Volume, ranges); err != nil || len(foreign) > 0 {
 			return foreign, err
 		}
 	}

@@ -35,6 +35,9 @@ type stepFailure struct {
 // storageError is the failure of a step's work on the storage nodes, as opposed to an outage of the metadata.
 type storageError struct{ error }
 
+// markStorageError marks err as a failure on the storage nodes. Only those become persistent.
+func markStorageError(err error) error { return storageError{err} }
+
 func (err storageError) Unwrap() error { return err.error }
 
 func isStorageError(err error) bool {

@@ -48,9 +48,9 @@ func trimCopies(ctx context.Context, client *shardclient.Client, peer topology.P
 
 // classifyCopies returns as orphans the copies whose original has just been verified. The map and the record cannot
 // replace that call: they report a shard as healthy for a while after its file has moved to another node.
-func (c *controller) classifyCopies(ctx context.Context, query orphanQuery) (reply orphanReply, err error) {
-	copies, err := tablet.View(ctx, c.leader, func(reader tablet.Reader) ([]strayCopy, error) {
-		return listStrayCopies(reader, c.cluster.GetMap(), query)
+func (selector *orphanSelector) classifyCopies(ctx context.Context, query orphanQuery) (reply orphanReply, err error) {
+	copies, err := tablet.View(ctx, selector.leader, func(reader tablet.Reader) ([]strayCopy, error) {
+		return listStrayCopies(reader, selector.cluster.GetMap(), query)
 	})
 	if err != nil || query.KeepsAllCopies {
 		return orphanReply{KeptCopies: copies}, err
@@ -62,7 +62,7 @@ func (c *controller) classifyCopies(ctx context.Context, query orphanQuery) (rep
 	calls.SetLimit(sweepConcurrency)
 	for _, candidate := range copies {
 		calls.Go(func() error {
-			isRedundant := c.verifyOriginal(ctx, candidate) == nil
+			isRedundant := selector.verifyOriginal(ctx, candidate) == nil
 			mutex.Lock()
 			defer mutex.Unlock()
 			if isRedundant {
@@ -79,16 +79,16 @@ func (c *controller) classifyCopies(ctx context.Context, query orphanQuery) (rep
 
 // verifyOriginal fails with errkind.Corrupt if the original is unhealthy, or if the listed node lacks
 // the file or one of candidate.LiveBlocks.
-func (c *controller) verifyOriginal(ctx context.Context, candidate strayCopy) error {
+func (selector *orphanSelector) verifyOriginal(ctx context.Context, candidate strayCopy) error {
 	id := candidate.File.Shard
 	if !candidate.isOriginalHealthy {
 		return errkind.Corrupt.Errorf("shard %s is damaged, awaits an audit or is on a node that is not up", id)
 	}
 	if len(candidate.LiveBlocks) > 0 {
-		return c.storage.VerifyShard(ctx, candidate.original, candidate.LiveBlocks)
+		return selector.storage.VerifyShard(ctx, candidate.original, candidate.LiveBlocks)
 	}
 	// VerifyShard would accept an absent file, and the copy may hold a row that is about to be committed.
-	ids, err := c.storage.ListShards(ctx, candidate.original.Peer, id.Volume.GetTablet())
+	ids, err := selector.storage.ListShards(ctx, candidate.original.Peer, id.Volume.GetTablet())
 	if err == nil && !slices.Contains(ids, id) {
 		return errkind.Corrupt.Errorf("node %s has no file of shard %s", candidate.original.Peer.Address, id)
 	}

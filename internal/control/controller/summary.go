@@ -21,8 +21,7 @@ import (
 
 const (
 	// maxListedVolumes bounds the volumes that a Backlog names.
-	maxListedVolumes   = 20
-	summaryConcurrency = 128
+	maxListedVolumes = 20
 )
 
 // GetSummary describes the volumes of an object tablet.
@@ -146,9 +145,10 @@ func newSummary() Summary {
 	}
 }
 
-func (c *controller) getSummary(ctx context.Context, request SummaryRequest) (Summary, error) {
+// getSummary serves GetSummary.
+func (inspector *volumeInspector) getSummary(ctx context.Context, request SummaryRequest) (Summary, error) {
 	summary := newSummary()
-	clusterMap, err := c.cluster.SyncMapToVersion(ctx, request.MapVersion)
+	clusterMap, err := inspector.cluster.SyncMapToVersion(ctx, request.MapVersion)
 	if err != nil {
 		return summary, err
 	}
@@ -156,68 +156,74 @@ func (c *controller) getSummary(ctx context.Context, request SummaryRequest) (Su
 		clusterMap = new(*clusterMap)
 		clusterMap.Config = *request.Preview
 	}
-	if err := c.waitForAllocations(ctx); err != nil {
+	if err := waitForAllocations(ctx, inspector.leader); err != nil {
 		return summary, err
 	}
-	if c.mover.finishedEpoch.Load() < cmp.Or(request.CollectionEpoch, clusterMap.CollectionEpoch) {
+	if inspector.compactor.getFinishedEpoch() < cmp.Or(request.CollectionEpoch, clusterMap.CollectionEpoch) {
 		summary.Collection.VolumeCount++
 	}
 	readTotals := func(reader tablet.Reader) (err error) {
 		summary.Converted, err = metadata.GetConvertedTotals(reader, clusterMap.Wave.ID)
-		return cmp.Or(err, c.mover.readSummary(reader, &summary.Packing))
+		return cmp.Or(err, inspector.compactor.readSummary(reader, &summary.Packing))
 	}
-	err = c.useIndex(ctx, readTotals, func(index *volumeIndex) {
-		summary.ConvertingCounts = c.countConvertingVolumes(index, clusterMap)
-		var affectedEntries []*indexEntry
-		isAffected := newConfigFilter(index.environment.Map.Config, clusterMap)
-		for _, entry := range index.entries {
-			if clusterMap.HasCancelledProfile(&entry.state.Volume) {
-				summary.CancelledOpenCount++
-			}
-			if request.CollectionEpoch == 0 || entry.reclaimedEpoch < request.CollectionEpoch {
-				summary.Collection.AddBacklog(entry.summary.collection)
-			}
-			if request.Preview != nil && isAffected(entry) {
-				affectedEntries = append(affectedEntries, entry)
-			} else {
-				summary.addVolume(entry)
-			}
-		}
-		environment := c.getEnvironment(clusterMap)
-		index.limiter.visitEntries(affectedEntries, func(entry *indexEntry) {
-			preview := *entry
-			preview.decideStep(environment, nil)
-			summary.addVolume(&preview)
-			summary.ForcedMoveBytes += planner.GetForcedMoveBytes(entry.state, environment)
-			summary.ForcedScrubBytes += planner.GetForcedScrubBytes(entry.state, environment)
-			summary.SpaceDemands.addVolume(clusterMap, &entry.state)
-			summary.LinkDemands.addVolume(clusterMap, &entry.state, preview.summary.remaining.Minimum)
-		})
+	err = inspector.index.useView(ctx, readTotals, func(view *indexView) {
+		summary.ConvertingCounts = inspector.converter.countConvertingVolumes(view, clusterMap)
+		summary.Collection.AddBacklog(view.getCollectionBacklog(request.CollectionEpoch))
+		view.addVolumes(&summary, inspector.index.getEnvironment(clusterMap), request.Preview != nil)
 		if len(request.UpNodes) > 0 {
-			summary.LogicalBytesUnreachable = index.sumUnreachableBytes(request.UpNodes)
+			summary.LogicalBytesUnreachable = view.sumUnreachableBytes(request.UpNodes)
 		}
 	})
-	if c.deletionCount.Load() > 0 || c.deletions.hasPendingDeletions() {
+	if inspector.deletions.hasPendingDeletions() {
 		summary.CleanupCount = 1
 	} else {
-		summary.HasFailedDeletions = c.deletions.getFailure() != ""
+		summary.HasFailedDeletions = inspector.deletions.getFailure() != ""
 	}
 	return summary, err
 }
 
+// addVolumes adds every entry to summary. With isPreview, it first decides again, in environment, those that its
+// configuration can affect, and adds their demands.
+func (view *indexView) addVolumes(summary *Summary, environment planner.Environment, isPreview bool) {
+	var affectedEntries []*indexEntry
+	clusterMap := environment.Map
+	isAffected := newConfigFilter(view.environment.Map.Config, clusterMap)
+	for _, entry := range view.entries {
+		if clusterMap.HasCancelledProfile(&entry.state.Volume) {
+			summary.CancelledOpenCount++
+		}
+		if isPreview && isAffected(entry) {
+			affectedEntries = append(affectedEntries, entry)
+		} else {
+			entry.addToSummary(summary)
+		}
+	}
+	view.limiter.runBulkVisit(affectedEntries, func(entry *indexEntry) {
+		preview := *entry
+		preview.decideStep(environment, nil)
+		preview.addToSummary(summary)
+		summary.ForcedMoveBytes += planner.GetForcedMoveBytes(entry.state, environment)
+		summary.ForcedScrubBytes += planner.GetForcedScrubBytes(entry.state, environment)
+		summary.SpaceDemands.addVolume(clusterMap, &entry.state)
+		summary.LinkDemands.addVolume(clusterMap, &entry.state, preview.summary.remaining.Minimum)
+	})
+}
+
 // sumUnreachableBytes returns Summary.LogicalBytesUnreachable under a map in which exactly upNodes are up.
-func (index *volumeIndex) sumUnreachableBytes(upNodes []topology.NodeID) int64 {
-	clusterMap := new(*index.environment.Map)
+func (view *indexView) sumUnreachableBytes(upNodes []topology.NodeID) int64 {
+	clusterMap := new(*view.environment.Map)
 	clusterMap.Nodes = maps.Clone(clusterMap.Nodes)
 	for id, node := range clusterMap.Nodes {
-		if node.State = cluster.NodeDown; slices.Contains(upNodes, id) {
+		node.State = cluster.NodeDown
+		if slices.Contains(upNodes, id) {
 			node.State = cluster.NodeUp
 		}
 		clusterMap.Nodes[id] = node
 	}
 	summary := newSummary()
-	index.limiter.visitEntries(slices.Collect(maps.Values(index.entries)), func(entry *indexEntry) {
-		summary.addVolume(&indexEntry{state: entry.state, layout: summarizeLayout(clusterMap, entry.state)})
+	view.limiter.runBulkVisit(slices.Collect(maps.Values(view.entries)), func(entry *indexEntry) {
+		assumed := indexEntry{state: entry.state, layout: summarizeLayout(clusterMap, entry.state)}
+		assumed.addToSummary(&summary)
 	})
 	return summary.LogicalBytesUnreachable
 }
@@ -329,7 +335,8 @@ func (summary *Summary) addCohortBacklog(cohort string, backlog ConversionBacklo
 	summary.ConversionByCohort[cohort] = total
 }
 
-func (summary *Summary) addVolume(entry *indexEntry) {
+// addToSummary adds all but the volume's part of Summary.Collection.
+func (entry *indexEntry) addToSummary(summary *Summary) {
 	volume, usage := &entry.summary, entry.state.Usage
 	logicalBytes := usage.LogicalBytes - usage.OldCopyBytes
 	summary.VolumeCount++

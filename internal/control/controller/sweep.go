@@ -26,7 +26,7 @@ import (
 
 const (
 	// sweepTimeout bounds the listing of one node, and the deletions on it.
-	sweepTimeout     = 10 * time.Second
+	sweepTimeout     = nodeTaskTimeout
 	sweepConcurrency = 32
 	// copyVerificationTimeout bounds all verifications of one orphanQuery.
 	copyVerificationTimeout = 4 * time.Second
@@ -129,23 +129,6 @@ func newSweepResult(deletedCount int, err error) SweepResult {
 	return SweepResult{DeletedCount: deletedCount}
 }
 
-// runOnNodes runs task for each of peers until sweepTimeout, or until that node is down.
-func runOnNodes(ctx context.Context, client *mapclient.Client, peers []topology.Peer, task func(context.Context, topology.Peer)) {
-	var tasks errgroup.Group
-	tasks.SetLimit(sweepConcurrency)
-	for _, peer := range peers {
-		tasks.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, sweepTimeout)
-			defer cancel()
-			ctx, unbind := client.BindToNode(ctx, peer.ID)
-			defer unbind()
-			task(ctx, peer)
-			return nil
-		})
-	}
-	_ = tasks.Wait()
-}
-
 // orphanSearch collects the answers of the tablets to one sweep.
 type orphanSearch struct {
 	callTablet func(context.Context, tablet.ID, orphanQuery) (orphanReply, error)
@@ -238,38 +221,46 @@ func logQuarantine(id shard.ID) {
 	slog.Error("quarantined a shard that the metadata never issued", "shard", id)
 }
 
+// orphanSelector answers the queries of sweeps for one tablet.
+type orphanSelector struct{ sweeperDependencies }
+
+// newOrphanSelector returns the selector of one term of leadership.
+func newOrphanSelector(dependencies sweeperDependencies) *orphanSelector {
+	return &orphanSelector{dependencies}
+}
+
 // selectConfirmedOrphans fails unless the root that has requested the sweep confirms this tablet's group.
-func (c *controller) selectConfirmedOrphans(ctx context.Context, query orphanQuery) (orphanReply, error) {
+func (selector *orphanSelector) selectConfirmedOrphans(ctx context.Context, query orphanQuery) (orphanReply, error) {
 	if len(query.Nodes) != len(query.Shards) {
 		return orphanReply{}, errkind.Invalid.Errorf("the query has %d nodes for %d shards", len(query.Nodes), len(query.Shards))
 	}
-	if err := c.limits.budget.WaitForTurn(ctx, budget.ScanWork); err != nil {
+	if err := selector.budget.WaitForTurn(ctx, budget.ScanWork); err != nil {
 		return orphanReply{}, err
 	}
 	// The sweep has read a map without that quarantine, so the cached one may precede its release.
-	if slices.ContainsFunc(query.Shards, c.cluster.GetMap().Restore.IsQuarantined) {
-		if _, err := c.cluster.SyncMap(ctx); err != nil {
+	if slices.ContainsFunc(query.Shards, selector.cluster.GetMap().Restore.IsQuarantined) {
+		if _, err := selector.cluster.SyncMap(ctx); err != nil {
 			return orphanReply{}, err
 		}
 	}
-	orphans, err := tablet.View(ctx, c.leader, func(reader tablet.Reader) ([]shardFile, error) {
-		return selectOrphans(reader, c.cluster.GetMap(), query)
+	orphans, err := tablet.View(ctx, selector.leader, func(reader tablet.Reader) ([]shardFile, error) {
+		return selectOrphans(reader, selector.cluster.GetMap(), query)
 	})
 	if err != nil {
 		return orphanReply{}, err
 	}
-	reply, err := c.classifyCopies(storage.WithRootLineage(ctx, query.RootLineage), query)
+	reply, err := selector.classifyCopies(storage.WithRootLineage(ctx, query.RootLineage), query)
 	reply.Orphans = append(reply.Orphans, orphans...)
 	if err != nil || len(reply.Orphans)+len(reply.KeptCopies) == 0 {
 		return orphanReply{}, err
 	}
-	rootLineage, err := c.lineage.confirmLineage(ctx)
+	rootLineage, err := selector.lineage.confirmLineage(ctx)
 	if err != nil {
 		return orphanReply{}, err
 	}
 	if !rootLineage.HasSameHead(query.RootLineage) {
 		return orphanReply{}, storage.ErrObsoleteLeader.Errorf("the sweep has root lineage head %x, and the root that confirms tablet %d has head %x",
-			query.RootLineage, c.leader.GetID(), rootLineage.GetHead())
+			query.RootLineage, selector.leader.GetID(), rootLineage.GetHead())
 	}
 	return reply, nil
 }

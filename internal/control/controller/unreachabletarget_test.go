@@ -11,7 +11,6 @@ import (
 	"restripe/internal/cluster"
 	"restripe/internal/control/planner"
 	"restripe/internal/rpc/health"
-	"restripe/internal/shard"
 	"restripe/internal/storage/build"
 )
 
@@ -29,8 +28,10 @@ func TestRepairReplacesATargetThatStaysUpAndUnreachable(t *testing.T) {
 	require.True(t, state.Operation.IsRepair())
 	target := state.Operation.Pending[0].Node
 	getNextTarget := func(failedNode topology.NodeID, cause error, failureAge time.Duration) topology.NodeID {
-		failure := &stepFailure{cause: storageError{cause}, since: time.Now().Add(-failureAge)}
-		runner := &stepRunner{controller: &controller{backoffs: map[shard.VolumeID]backoff{state.ID: {failure: failure}}}, state: state, environment: environment}
+		failure := &stepFailure{cause: markStorageError(cause), since: time.Now().Add(-failureAge)}
+		runner := newTestRunner(t, &testTerm{})
+		runner.state, runner.environment = state, environment
+		runner.index.backoffs.setBackoff(state.ID, time.Second, environment.Map, failure)
 		return runner.failBuild(new(state.CloneVolume()), failedNode, cause).next.Operation.Pending[0].Node
 	}
 	for failedNode, cause := range map[topology.NodeID]error{target: health.ErrUnreachable, 0: build.ErrBrokenLink} {

@@ -4,12 +4,13 @@ import (
 	"context"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"restripe/internal/base/clock"
 	"restripe/internal/base/qos"
 	"restripe/internal/cluster"
-	"restripe/internal/control/planner"
+	"restripe/internal/cluster/mapclient"
 	"restripe/internal/metadata"
 	"restripe/internal/tablet"
 )
@@ -59,6 +60,8 @@ func (kind workKind) getEqualLimit(clusterMap *cluster.Map) int {
 type workShares struct {
 	// hasNewBacklog, if not nil, wakes runReports.
 	hasNewBacklog chan struct{}
+	// isRepairDue is from the latest pass of the scheduler.
+	isRepairDue atomic.Bool
 
 	mutex sync.Mutex
 	own   backlogs
@@ -66,6 +69,21 @@ type workShares struct {
 	fractions [len(backlogs{})]float64
 }
 
+// newWorkShares returns equal shares, for which runReports can run.
+func newWorkShares() *workShares { return &workShares{hasNewBacklog: make(chan struct{}, 1)} }
+
+// setDueRepairs records whether the tablet has a repair that has not failed.
+func (shares *workShares) setDueRepairs(isDue bool) { shares.isRepairDue.Store(isDue) }
+
+// hasDueRepairs reports whether relocations and background compaction must yield to repair.
+func (shares *workShares) hasDueRepairs() bool { return shares.isRepairDue.Load() }
+
+// getClassLimit is getLimit for the steps of class.
+func (shares *workShares) getClassLimit(clusterMap *cluster.Map, class qos.Class) int {
+	return shares.getLimit(clusterMap, workKind(class))
+}
+
+// setBacklog records the number of volumes or rows that await work of kind.
 func (shares *workShares) setBacklog(clusterMap *cluster.Map, kind workKind, backlog int64) {
 	if backlog <= int64(kind.getEqualLimit(clusterMap)) {
 		backlog = 0
@@ -151,26 +169,11 @@ func (shares *workShares) runReports(
 	}
 }
 
-func (c *controller) getWorkerLimit(clusterMap *cluster.Map, class qos.Class) int {
-	return c.shares.getLimit(clusterMap, workKind(class))
-}
-
-func (c *controller) recordBacklogs(runnable []*indexEntry, clusterMap *cluster.Map) {
-	var counts backlogs
-	for _, entry := range runnable {
-		if entry.step.Action != planner.Wait {
-			counts[entry.step.Class]++
-		}
-	}
-	for kind := range moveWork {
-		c.shares.setBacklog(clusterMap, kind, counts[kind])
-	}
-}
-
-func (c *controller) reportBacklogs(ctx context.Context) {
-	c.shares.runReports(ctx, func(ctx context.Context, own backlogs) (backlogs, error) {
-		return exchangeBacklogs.Call(ctx, c.cluster.Router, metadata.RootTablet, backlogReport{c.leader.GetID(), own})
-	}, c.wakeScheduler)
+// reportBacklogs exchanges the backlogs of the tablet id with the root until ctx ends. onChange follows each answer.
+func (shares *workShares) reportBacklogs(ctx context.Context, client *mapclient.Client, id tablet.ID, onChange func()) {
+	shares.runReports(ctx, func(ctx context.Context, own backlogs) (backlogs, error) {
+		return exchangeBacklogs.Call(ctx, client.Router, metadata.RootTablet, backlogReport{id, own})
+	}, onChange)
 }
 
 // backlogTable holds the reports that the root has received in one term. It is safe for concurrent use.
@@ -206,4 +209,17 @@ func (table *backlogTable) recordReport(_ context.Context, report backlogReport)
 		}
 	}
 	return totals, nil
+}
+
+// getWorkerLimit returns the number of volumes on which class works at once in one tablet. The nodes queue the
+// jobs of builds, so the limit only has to give each node several volumes to choose from.
+func getWorkerLimit(clusterMap *cluster.Map, class qos.Class) int {
+	switch class {
+	case qos.ClassRepair, qos.ClassConversion:
+		return min(max(2*len(clusterMap.Nodes)/clusterMap.Settings.TabletCount, 4), 64)
+	case qos.ClassScrub:
+		return 2
+	default:
+		return 16
+	}
 }

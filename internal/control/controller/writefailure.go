@@ -2,6 +2,7 @@ package controller
 
 import (
 	"maps"
+	"sync"
 	"time"
 
 	"restripe/internal/base/topology"
@@ -27,36 +28,49 @@ type writeFailure struct {
 
 func (failure writeFailure) isExcluded() bool { return time.Since(failure.time) < failure.exclusion }
 
-func (c *controller) recordWriteFailure(node topology.NodeID, weight int, cause error) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	failure := c.writeFailures[node]
+// writeFailureTable holds the nodes whose latest build has failed. It is safe for concurrent use, and its zero value
+// is empty.
+type writeFailureTable struct {
+	mutex sync.Mutex
+	nodes map[topology.NodeID]writeFailure
+}
+
+// recordWriteFailure counts weight failed writes on node.
+func (failures *writeFailureTable) recordWriteFailure(node cluster.Node, weight int, cause error) {
+	failures.mutex.Lock()
+	defer failures.mutex.Unlock()
+	failure := failures.nodes[node.ID]
 	if failure.isExcluded() {
 		return
 	}
-	failure.epoch, failure.time, failure.message = c.cluster.GetMap().Nodes[node].Epoch, time.Now(), cause.Error()
-	if failure.count += weight; failure.count >= writeFailureLimit {
+	failure.epoch, failure.time, failure.message = node.Epoch, time.Now(), cause.Error()
+	failure.count += weight
+	if failure.count >= writeFailureLimit {
 		failure.exclusion = min(max(2*failure.exclusion, minExclusion), maxExclusion)
 	}
-	c.writeFailures[node] = failure
+	if failures.nodes == nil {
+		failures.nodes = map[topology.NodeID]writeFailure{}
+	}
+	failures.nodes[node.ID] = failure
 }
 
-func (c *controller) recordWriteSuccess(node topology.NodeID) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	delete(c.writeFailures, node)
+// recordWriteSuccess discards the failures of node.
+func (failures *writeFailureTable) recordWriteSuccess(node topology.NodeID) {
+	failures.mutex.Lock()
+	defer failures.mutex.Unlock()
+	delete(failures.nodes, node)
 }
 
 // listExcludedNodes returns the latest error of each node that is excluded from builds.
-func (c *controller) listExcludedNodes(clusterMap *cluster.Map) map[topology.NodeID]string {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	maps.DeleteFunc(c.writeFailures, func(id topology.NodeID, failure writeFailure) bool {
+func (failures *writeFailureTable) listExcludedNodes(clusterMap *cluster.Map) map[topology.NodeID]string {
+	failures.mutex.Lock()
+	defer failures.mutex.Unlock()
+	maps.DeleteFunc(failures.nodes, func(id topology.NodeID, failure writeFailure) bool {
 		node := clusterMap.Nodes[id]
 		return time.Since(failure.time) > 2*maxExclusion || node.State != cluster.NodeUp || node.Epoch > failure.epoch
 	})
 	messages := map[topology.NodeID]string{}
-	for id, failure := range c.writeFailures {
+	for id, failure := range failures.nodes {
 		if failure.isExcluded() {
 			messages[id] = failure.message
 		}
