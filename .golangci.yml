@@ -152,6 +152,73 @@ linters:
             - restripe/internal/metadata
             - restripe/internal/cluster
             - restripe/internal/control
+        # Within control: policies and protocols, which depend on no other part of it.
+        control-base:
+          list-mode: lax
+          files:
+            - "**/internal/control/planner/**"
+            - "**/internal/control/packing/**"
+            - "**/internal/control/fanout/**"
+            - "**/internal/control/fencing/**"
+            - "**/internal/control/volumeapi/**"
+            - "**/internal/control/workload/**"
+            - "!$test"
+          deny: [{pkg: restripe/internal/control, desc: "it is not in a lower layer of control"}]
+        # The components that do not use the volume index.
+        control-records:
+          list-mode: lax
+          files:
+            - "**/internal/control/allocator/**"
+            - "**/internal/control/replicaset/**"
+            - "**/internal/control/reporting/**"
+            - "**/internal/control/sweeper/**"
+            - "**/internal/control/verifier/**"
+            - "!$test"
+          deny: [{pkg: restripe/internal/control, desc: "it is not in a lower layer of control"}]
+          allow:
+            - restripe/internal/control/planner
+            - restripe/internal/control/packing
+            - restripe/internal/control/fanout
+            - restripe/internal/control/fencing
+            - restripe/internal/control/volumeapi
+            - restripe/internal/control/workload
+            - restripe/internal/control/replicaset
+        # The volume index, and the collector that marks it.
+        control-index:
+          list-mode: lax
+          files:
+            - "**/internal/control/volumeindex/**"
+            - "**/internal/control/collector/**"
+            - "!$test"
+          deny: [{pkg: restripe/internal/control, desc: "it is not in a lower layer of control"}]
+          allow:
+            - restripe/internal/control/planner
+            - restripe/internal/control/fanout
+            - restripe/internal/control/fencing
+            - restripe/internal/control/allocator
+            - restripe/internal/control/reporting
+            - restripe/internal/control/volumeindex
+        # The workers. Neither imports the other.
+        control-workers:
+          list-mode: lax
+          files:
+            - "**/internal/control/compactor/**"
+            - "**/internal/control/converter/**"
+            - "!$test"
+          deny: [{pkg: restripe/internal/control, desc: "it is not in a lower layer of control"}]
+          allow:
+            - restripe/internal/control/planner
+            - restripe/internal/control/packing
+            - restripe/internal/control/fanout
+            - restripe/internal/control/fencing
+            - restripe/internal/control/volumeapi
+            - restripe/internal/control/workload
+            - restripe/internal/control/allocator
+            - restripe/internal/control/reporting
+            - restripe/internal/control/sweeper
+            - restripe/internal/control/verifier
+            - restripe/internal/control/volumeindex
+            - restripe/internal/control/collector
         gateway:
           list-mode: lax
           files: ["**/internal/gateway/**", "!$test"]
@@ -166,7 +233,7 @@ linters:
             - restripe/internal/storage
             - restripe/internal/metadata
             - restripe/internal/cluster
-            - restripe/internal/control/controller
+            - restripe/internal/control/volumeapi
             - restripe/internal/gateway
         s3-transport:
           list-mode: lax

@@ -10,7 +10,7 @@ import (
 
 	"restripe/internal/admin"
 	"restripe/internal/base/knownbug"
-	"restripe/internal/control/controller"
+	"restripe/internal/control/allocator"
 	"restripe/internal/devtools/devcluster"
 	"restripe/internal/devtools/workload"
 	"restripe/internal/erasure"
@@ -149,7 +149,7 @@ func (samples waveSamples) checkReport(t *testing.T, profile string, report admi
 }
 
 // Each of the 4 tablets has at least its open volumes.
-const longSplitVolumeCount = 4 * controller.OpenVolumeTarget
+const longSplitVolumeCount = 4 * allocator.OpenVolumeTarget
 
 // startLongSplit returns once a split of 2.25 GiB at 2.5 MB/s per node, which takes 45 seconds, has moved bytes.
 func startLongSplit(t *testing.T, repairDelay string) (*testCluster, []workload.Object) {

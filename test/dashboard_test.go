@@ -22,7 +22,7 @@ import (
 	"restripe/internal/admin/dashboard"
 	"restripe/internal/admin/dashboard/dashboardtest"
 	"restripe/internal/base/timewindow"
-	"restripe/internal/control/controller"
+	"restripe/internal/control/reporting"
 	"restripe/internal/devtools/workload"
 	"restripe/internal/erasure"
 )
@@ -117,7 +117,7 @@ func TestDashboardShowsEarlierWavesAndTheWindow(t *testing.T) {
 	for index, state := range []string{admin.ConversionWaiting, admin.ConversionFinished, admin.ConversionSuperseded} {
 		source.Waves = append(source.Waves, &admin.ConversionReport{
 			WaveID: uint64(3 - index), State: state, StartedAt: startedAt.AddDate(0, -index, 0), DurationSeconds: 7200,
-			Targets: map[string]erasure.Profile{"old": {DataCount: 12, ParityCount: 4}}, Blocked: []controller.BlockedVolume{},
+			Targets: map[string]erasure.Profile{"old": {DataCount: 12, ParityCount: 4}}, Blocked: []reporting.BlockedVolume{},
 		})
 	}
 	latest := source.Waves[0]

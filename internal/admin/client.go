@@ -13,8 +13,8 @@ import (
 	"restripe/internal/base/errkind"
 	"restripe/internal/cluster/mapclient"
 	"restripe/internal/config"
-	"restripe/internal/control/controller"
 	"restripe/internal/control/coordinator"
+	"restripe/internal/control/reporting"
 	"restripe/internal/metadata"
 	"restripe/internal/rpc"
 	"restripe/internal/tablet"
@@ -40,7 +40,7 @@ type Client struct {
 	credentialsFile string
 	masterKeyPath   string
 	// collectionOutcome is the latest summary that CollectGarbage has awaited, until CheckPacking takes it.
-	collectionOutcome atomic.Pointer[controller.Summary]
+	collectionOutcome atomic.Pointer[reporting.Summary]
 	// hasCollectedInQuarantine is set if a map of the latest CollectGarbage had a quarantine.
 	hasCollectedInQuarantine atomic.Bool
 }

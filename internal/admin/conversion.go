@@ -12,8 +12,8 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"restripe/internal/cluster"
-	"restripe/internal/control/controller"
 	"restripe/internal/control/coordinator"
+	"restripe/internal/control/reporting"
 	"restripe/internal/metadata"
 )
 
@@ -50,7 +50,7 @@ func newReport(progress coordinator.WaveProgress, now time.Time) *ConversionRepo
 		RemainingVolumeCount: progress.Backlog.VolumeCount, StoredBytesChange: total.StoredBytesChange, ForcedMoveBytes: progress.ForcedMoveBytes,
 		SpaceShortfalls: progress.Shortfalls,
 		Measured:        progress.Measured.Conversion, Repair: progress.Measured.Repair, Scrub: progress.Measured.Scrub,
-		PerNode: progress.NodeLoad, Minimum: total.Minimum, FullRewrite: total.FullRewrite, Blocked: append([]controller.BlockedVolume{}, progress.Backlog.Blocked...),
+		PerNode: progress.NodeLoad, Minimum: total.Minimum, FullRewrite: total.FullRewrite, Blocked: append([]reporting.BlockedVolume{}, progress.Backlog.Blocked...),
 		State: map[cluster.WaveState]string{
 			cluster.WaveRunning: ConversionRunning, cluster.WavePaused: ConversionPaused,
 			cluster.WaveCancelled: ConversionCancelled, cluster.WaveFinished: ConversionFinished,
@@ -90,7 +90,7 @@ func (report *ConversionReport) setWaiting(now time.Time) {
 }
 
 // listAwaitedBacklogs returns the backlogs of those of cohorts that have one and are not paused.
-func listAwaitedBacklogs(progress coordinator.WaveProgress, cohorts []string) (backlogs []controller.Backlog) {
+func listAwaitedBacklogs(progress coordinator.WaveProgress, cohorts []string) (backlogs []reporting.Backlog) {
 	for _, cohort := range cohorts {
 		if backlog := progress.CohortBacklogs[cohort]; backlog.VolumeCount > 0 && !slices.Contains(progress.PausedCohorts, cohort) {
 			backlogs = append(backlogs, backlog)
@@ -102,7 +102,7 @@ func listAwaitedBacklogs(progress coordinator.WaveProgress, cohorts []string) (b
 // areCohortsBlocked reports whether the unpaused ones of cohorts have volumes left, and all of those are blocked.
 func areCohortsBlocked(progress coordinator.WaveProgress, cohorts []string) bool {
 	backlogs := listAwaitedBacklogs(progress, cohorts)
-	return len(backlogs) > 0 && !slices.ContainsFunc(backlogs, func(backlog controller.Backlog) bool { return !backlog.IsBlocked() })
+	return len(backlogs) > 0 && !slices.ContainsFunc(backlogs, func(backlog reporting.Backlog) bool { return !backlog.IsBlocked() })
 }
 
 // estimateProgress also counts network bytes, because ConvertedBytes advances only when a whole volume commits.
@@ -215,7 +215,7 @@ func (client *Client) setWaveState(ctx context.Context, state cluster.WaveState,
 	if _, err := callRoot(ctx, client, coordinator.SetWaveState, coordinator.WaveStateRequest{State: state, Cohorts: cohorts}); err != nil {
 		return err
 	}
-	return client.waitForSummary(ctx, func(summary controller.Summary) (string, error) {
+	return client.waitForSummary(ctx, func(summary reporting.Summary) (string, error) {
 		if state == cluster.WaveCancelled && summary.CancelledOpenCount > 0 {
 			return english.Plural(summary.CancelledOpenCount, "volume of the cancelled profile is", "volumes of the cancelled profile are") + " still open", nil
 		}

@@ -6,8 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/cluster"
-	"restripe/internal/control/controller"
 	"restripe/internal/control/coordinator"
+	"restripe/internal/control/reporting"
 	"restripe/internal/metadata"
 )
 
@@ -34,10 +34,10 @@ func TestProgressOfAMergeWaitsForTheRetirements(t *testing.T) {
 }
 
 func TestDescriptionsAgreeInNumber(t *testing.T) {
-	blocked := []controller.BlockedVolume{{Volume: "v", Reason: "r"}}
+	blocked := []reporting.BlockedVolume{{Volume: "v", Reason: "r"}}
 	for count, expected := range map[int]string{1: "1 volume awaits a move, of which 1 is blocked", 2: "2 volumes await a move, of which 2 are blocked"} {
-		require.Contains(t, describeBacklog(controller.Backlog{VolumeCount: count, BlockedCount: count, Blocked: blocked}, "a move"), expected)
+		require.Contains(t, describeBacklog(reporting.Backlog{VolumeCount: count, BlockedCount: count, Blocked: blocked}, "a move"), expected)
 	}
-	require.Equal(t, "would survive 1 further node loss", controller.DescribeTolerance(1))
-	require.Equal(t, "would survive 0 further node losses", controller.DescribeTolerance(0))
+	require.Equal(t, "would survive 1 further node loss", reporting.DescribeTolerance(1))
+	require.Equal(t, "would survive 0 further node losses", reporting.DescribeTolerance(0))
 }

@@ -13,7 +13,7 @@ import (
 	"restripe/internal/base/codec"
 	"restripe/internal/base/errkind"
 	"restripe/internal/cluster/redundancy"
-	"restripe/internal/control/controller"
+	"restripe/internal/control/reporting"
 	"restripe/internal/metadata"
 )
 
@@ -73,11 +73,11 @@ func (client *Client) ListDamagedObjects(ctx context.Context, request DamageRequ
 	if err != nil {
 		return nil, err
 	}
-	filter := controller.DamageFilter{
+	filter := reporting.DamageFilter{
 		MapVersion: clusterMap.Version, SilentNodes: silent, MinCondition: request.MinCondition,
 	}
 	listing := &damageListing{client: client, filter: filter, limit: request.Limit}
-	if listing.tablets, err = controller.ListDamagedTablets(ctx, client.cluster, clusterMap, filter); err != nil {
+	if listing.tablets, err = reporting.ListDamagedTablets(ctx, client.cluster, clusterMap, filter); err != nil {
 		return nil, err
 	}
 	err = listing.scanBuckets(ctx, start)
@@ -85,7 +85,7 @@ func (client *Client) ListDamagedObjects(ctx context.Context, request DamageRequ
 		return listing.report, err
 	}
 	// The scan has skipped the other tablets, so it has to be repeated if one of them has received keys meanwhile.
-	listing.tablets, err = controller.ListDamagedTablets(ctx, client.cluster, clusterMap, filter)
+	listing.tablets, err = reporting.ListDamagedTablets(ctx, client.cluster, clusterMap, filter)
 	if err == nil && listing.tablets.HasHome {
 		err = listing.scanBuckets(ctx, start)
 	}
@@ -95,8 +95,8 @@ func (client *Client) ListDamagedObjects(ctx context.Context, request DamageRequ
 // damageListing builds one page.
 type damageListing struct {
 	client  *Client
-	filter  controller.DamageFilter
-	tablets controller.DamagedTablets
+	filter  reporting.DamageFilter
+	tablets reporting.DamagedTablets
 	limit   int
 	report  *DamageReport
 }
@@ -141,13 +141,13 @@ func (listing *damageListing) scanRange(
 	ctx context.Context, bucket metadata.Bucket, start metadata.ContentPosition,
 ) (*metadata.ContentPosition, error) {
 	keys, owners := bucket.LocateKeys(start.Key)
-	query := controller.DamageQuery{
+	query := reporting.DamageQuery{
 		DamageFilter: listing.filter,
 		ContentSpan:  metadata.ContentSpan{Bucket: bucket.ID, Start: start, End: keys.End},
 		DamagedHomes: listing.tablets.IDs,
 		Limit:        listing.limit - len(listing.report.Objects),
 	}
-	pages := make([]controller.DamagePage, len(owners))
+	pages := make([]reporting.DamagePage, len(owners))
 	var calls errgroup.Group
 	calls.SetLimit(damageConcurrency)
 	for index, share := range owners {
@@ -157,7 +157,7 @@ func (listing *damageListing) scanRange(
 			continue
 		}
 		calls.Go(func() (err error) {
-			pages[index], err = controller.ListDamagedObjects.Call(ctx, listing.client.cluster.Router, id, query)
+			pages[index], err = reporting.ListDamagedObjects.Call(ctx, listing.client.cluster.Router, id, query)
 			return err
 		})
 	}
@@ -179,17 +179,17 @@ func (listing *damageListing) scanRange(
 }
 
 // mergeDamagePages returns up to limit objects of the span that all pages cover.
-func mergeDamagePages(pages []controller.DamagePage, limit int) (merged controller.DamagePage) {
+func mergeDamagePages(pages []reporting.DamagePage, limit int) (merged reporting.DamagePage) {
 	for _, page := range pages {
 		merged.Objects = append(merged.Objects, page.Objects...)
 		if page.Next != nil && (merged.Next == nil || page.Next.Compare(*merged.Next) < 0) {
 			merged.Next = page.Next
 		}
 	}
-	merged.Objects = slices.DeleteFunc(merged.Objects, func(object controller.DamagedObject) bool {
+	merged.Objects = slices.DeleteFunc(merged.Objects, func(object reporting.DamagedObject) bool {
 		return merged.Next != nil && object.Position.Compare(*merged.Next) >= 0
 	})
-	slices.SortFunc(merged.Objects, func(a, b controller.DamagedObject) int { return a.Position.Compare(b.Position) })
+	slices.SortFunc(merged.Objects, func(a, b reporting.DamagedObject) int { return a.Position.Compare(b.Position) })
 	if len(merged.Objects) > limit {
 		merged.Objects, merged.Next = merged.Objects[:limit], &merged.Objects[limit].Position
 	}

@@ -15,7 +15,7 @@ import (
 	"restripe/internal/cluster/reconfig"
 	"restripe/internal/cluster/voterplan"
 	"restripe/internal/config"
-	"restripe/internal/control/controller"
+	"restripe/internal/control/reporting"
 	"restripe/internal/erasure"
 )
 
@@ -59,7 +59,7 @@ func (client *Client) planDrain(ctx context.Context, selected selection, allowsO
 		return nil, err
 	}
 	selected.Map = selected.PreviewNodes(silent, markStopped)
-	usage, err := controller.CollectNodeUsage(ctx, client.cluster, selected.Map)
+	usage, err := reporting.CollectNodeUsage(ctx, client.cluster, selected.Map)
 	if err != nil {
 		return nil, err
 	}
@@ -73,8 +73,8 @@ func (client *Client) planDrain(ctx context.Context, selected selection, allowsO
 	if cohortReasons := listCohortObstacles(selected, usage, allowsOtherCohorts); len(cohortReasons) > 0 {
 		return newDrainPlan(selected, usage, nil, append(reasons, cohortReasons...)), nil
 	}
-	request := controller.PreviewRequest{Nodes: selected.listIDs(), IsDrain: true, AllowsOtherCohorts: allowsOtherCohorts}
-	preview, err := controller.CollectPreviews(ctx, client.cluster, selected.Map, request)
+	request := reporting.PreviewRequest{Nodes: selected.listIDs(), IsDrain: true, AllowsOtherCohorts: allowsOtherCohorts}
+	preview, err := reporting.CollectPreviews(ctx, client.cluster, selected.Map, request)
 	if preview.Refusals.VolumeCount > 0 {
 		reasons = append(reasons, describeRefusals(preview.Refusals, "cannot move"))
 	}
@@ -102,7 +102,7 @@ func listToleranceObstacles(before, draining *cluster.Map) []string {
 	return nil
 }
 
-func listSpaceObstacles(clusterMap *cluster.Map, usage controller.UsageReport) []string {
+func listSpaceObstacles(clusterMap *cluster.Map, usage reporting.UsageReport) []string {
 	var requiredBytes, freeBytes int64
 	for id, node := range clusterMap.Nodes {
 		if node.Intent.IsDraining {
@@ -144,7 +144,7 @@ func (client *Client) WaitForDrain(ctx context.Context, selector cluster.NodeSel
 		if err != nil {
 			return "", err
 		}
-		usage, err := controller.CollectNodeUsage(ctx, client.cluster, selected.Map)
+		usage, err := reporting.CollectNodeUsage(ctx, client.cluster, selected.Map)
 		if err != nil {
 			return "", err
 		}
@@ -154,7 +154,7 @@ func (client *Client) WaitForDrain(ctx context.Context, selector cluster.NodeSel
 	})
 }
 
-func describeDrain(selected selection, usage controller.UsageReport) (pending string, err error) {
+func describeDrain(selected selection, usage reporting.UsageReport) (pending string, err error) {
 	var total NodeEntry
 	for _, node := range newNodeReport(selected, usage).Nodes {
 		if !node.IsDraining {

@@ -10,7 +10,7 @@ import (
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/reconfig"
 	"restripe/internal/config"
-	"restripe/internal/control/controller"
+	"restripe/internal/control/reporting"
 	"restripe/internal/metadata"
 	"restripe/internal/tablet"
 )
@@ -39,7 +39,7 @@ func TestDrainObstacles(t *testing.T) {
 	require.Empty(t, listWriteObstacles(newDrainingMap("abcdefghij")))
 
 	for storedBytes, expectedCount := range map[int64]int{60: 0, 61: 1} {
-		usage := controller.UsageReport{Nodes: map[topology.NodeID]controller.NodeUsage{1: {StoredBytes: storedBytes}}}
+		usage := reporting.UsageReport{Nodes: map[topology.NodeID]reporting.NodeUsage{1: {StoredBytes: storedBytes}}}
 		require.Len(t, listSpaceObstacles(newDrainingMap("abcdefg"), usage), expectedCount)
 	}
 }

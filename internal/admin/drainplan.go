@@ -2,7 +2,7 @@ package admin
 
 import (
 	"restripe/internal/base/errkind"
-	"restripe/internal/control/controller"
+	"restripe/internal/control/reporting"
 )
 
 // DrainPlan is what a drain would move, and why it would be refused.
@@ -23,7 +23,7 @@ type DrainPlan struct {
 	Reasons    []string `json:"reasons"`
 }
 
-func newDrainPlan(selected selection, usage controller.UsageReport, copied controller.NodeBytes, reasons []string) *DrainPlan {
+func newDrainPlan(selected selection, usage reporting.UsageReport, copied reporting.NodeBytes, reasons []string) *DrainPlan {
 	plan := &DrainPlan{
 		Nodes: newNodeReport(selected, usage).Nodes, CopiedBytesByCohort: map[string]int64{},
 		IsPossible: len(reasons) == 0, Reasons: append([]string{}, reasons...),
@@ -39,12 +39,12 @@ func newDrainPlan(selected selection, usage controller.UsageReport, copied contr
 			plan.DestinationCount++
 		}
 	}
-	demands := controller.LinkDemands{}
+	demands := reporting.LinkDemands{}
 	for id, byteCount := range copied {
-		demands[id] = controller.LinkDemand{ReceivedBytes: byteCount}
+		demands[id] = reporting.LinkDemand{ReceivedBytes: byteCount}
 	}
 	for _, node := range selected.nodes {
-		demands[node.ID] = controller.LinkDemand{SentBytes: usage.Nodes[node.ID].StoredBytes}
+		demands[node.ID] = reporting.LinkDemand{SentBytes: usage.Nodes[node.ID].StoredBytes}
 	}
 	plan.DurationSeconds = demands.EstimateDrain(selected.Map).Seconds()
 	return plan

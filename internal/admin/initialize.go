@@ -14,8 +14,8 @@ import (
 	"restripe/internal/cluster/access"
 	"restripe/internal/cluster/voterplan"
 	"restripe/internal/config"
-	"restripe/internal/control/controller"
 	"restripe/internal/control/coordinator"
+	"restripe/internal/control/reporting"
 	"restripe/internal/metadata"
 	"restripe/internal/tablet"
 )
@@ -148,7 +148,7 @@ func (client *Client) WaitUntilReady(ctx context.Context, nodeNames []string) er
 		if pending := describeUnreadyTablets(clusterMap); pending != "" {
 			return pending, nil
 		}
-		_, err = controller.CollectSummaries(ctx, client.cluster, clusterMap, nil)
+		_, err = reporting.CollectSummaries(ctx, client.cluster, clusterMap, nil)
 		return "", err
 	})
 }

@@ -11,8 +11,9 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
-	"restripe/internal/control/controller"
+	"restripe/internal/control/collector"
 	"restripe/internal/control/coordinator"
+	"restripe/internal/control/reporting"
 	"restripe/internal/metadata"
 )
 
@@ -22,7 +23,7 @@ func (client *Client) Scrub(ctx context.Context, shouldWait bool) error {
 	return client.requestWork(ctx, coordinator.ScrubWork, shouldWait, checkScrubProgress)
 }
 
-func checkScrubProgress(summary controller.Summary) (pending string, err error) {
+func checkScrubProgress(summary reporting.Summary) (pending string, err error) {
 	switch description := describeBacklog(summary.Scrub, "a scrub"); {
 	case summary.Scrub.IsBlocked():
 		return "", errors.New(description)
@@ -65,7 +66,7 @@ func (client *Client) requestCollection(ctx context.Context, work coordinator.Wo
 		}
 	}
 	var collectionEpoch uint64
-	return client.requestWork(ctx, work, shouldWait, func(summary controller.Summary) (string, error) {
+	return client.requestWork(ctx, work, shouldWait, func(summary reporting.Summary) (string, error) {
 		// waitForSummary has synced the map since the request.
 		collectionEpoch = cmp.Or(collectionEpoch, client.cluster.GetMap().CollectionEpoch)
 		if work == coordinator.PackingWork {
@@ -95,7 +96,7 @@ func (client *Client) flushOutboxes(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return controller.FlushOutboxes(ctx, client.cluster, clusterMap)
+	return collector.FlushOutboxes(ctx, client.cluster, clusterMap)
 }
 
 func (client *Client) waitForOutboxes(ctx context.Context) error {
@@ -111,8 +112,8 @@ func (client *Client) waitForOutboxes(ctx context.Context) error {
 // CheckPacking follows CollectGarbage, and returns the failure with which that has left moves undone, if any. It fails if that
 // failure has left deleted bytes in packed rows, which the caller has asked to erase.
 func (client *Client) CheckPacking(ctx context.Context) (failure string, err error) {
-	var current controller.Summary
-	err = client.waitForSummary(ctx, func(summary controller.Summary) (string, error) {
+	var current reporting.Summary
+	err = client.waitForSummary(ctx, func(summary reporting.Summary) (string, error) {
 		current = summary
 		return "", nil
 	})
@@ -126,7 +127,7 @@ func (client *Client) CheckPacking(ctx context.Context) (failure string, err err
 
 // checkDeletedBytes fails if a request has given up its moves while packed rows may hold deleted bytes. A request frees its own old
 // copies, so any others belong to later moves, which may have emptied the rows that it has left.
-func checkDeletedBytes(summary controller.Summary) error {
+func checkDeletedBytes(summary reporting.Summary) error {
 	switch packing := summary.Packing; {
 	case packing.RequestFailure == "":
 	case packing.DeadBytes > 0:
@@ -149,7 +150,7 @@ func (client *Client) CheckErasure(ctx context.Context) error {
 	if client.hasCollectedInQuarantine.Load() {
 		return errors.New("the quarantine was released during the collection, so deleted bytes may remain: repeat the command")
 	}
-	err = client.waitForSummary(ctx, func(summary controller.Summary) (string, error) {
+	err = client.waitForSummary(ctx, func(summary reporting.Summary) (string, error) {
 		hasKeptCopies, err := callRoot(ctx, client, coordinator.HasKeptCopies, metadata.Empty{})
 		if err != nil || !summary.HasFailedDeletions && !hasKeptCopies {
 			return "", err
@@ -204,7 +205,7 @@ func describeFirstFailure(failures map[string]string) string {
 	return fmt.Sprintf("node %s: %s", name, failures[name])
 }
 
-func (client *Client) requestWork(ctx context.Context, work coordinator.Work, shouldWait bool, check func(controller.Summary) (pending string, err error)) error {
+func (client *Client) requestWork(ctx context.Context, work coordinator.Work, shouldWait bool, check func(reporting.Summary) (pending string, err error)) error {
 	if _, err := callRoot(ctx, client, coordinator.RequestWork, work); err != nil || !shouldWait {
 		return err
 	}
@@ -212,7 +213,7 @@ func (client *Client) requestWork(ctx context.Context, work coordinator.Work, sh
 }
 
 // waitForSummary polls the tablets under the latest map until check names nothing that is pending.
-func (client *Client) waitForSummary(ctx context.Context, check func(controller.Summary) (pending string, err error)) error {
+func (client *Client) waitForSummary(ctx context.Context, check func(reporting.Summary) (pending string, err error)) error {
 	// Collections that are requested after the first poll must not prolong the wait.
 	var collectionEpoch uint64
 	return client.waitUntil(ctx, func() (string, error) {
@@ -221,8 +222,8 @@ func (client *Client) waitForSummary(ctx context.Context, check func(controller.
 			return "", err
 		}
 		collectionEpoch = cmp.Or(collectionEpoch, clusterMap.CollectionEpoch)
-		request := controller.SummaryRequest{MapVersion: clusterMap.Version, CollectionEpoch: collectionEpoch}
-		summary, err := controller.RequestSummaries(ctx, client.cluster, clusterMap, request)
+		request := reporting.SummaryRequest{MapVersion: clusterMap.Version, CollectionEpoch: collectionEpoch}
+		summary, err := reporting.RequestSummaries(ctx, client.cluster, clusterMap, request)
 		if err != nil {
 			return "", err
 		}

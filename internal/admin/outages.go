@@ -9,7 +9,7 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
-	"restripe/internal/control/controller"
+	"restripe/internal/control/allocator"
 	"restripe/internal/control/coordinator"
 	"restripe/internal/tablet"
 )
@@ -24,7 +24,7 @@ func listOutages(clusterMap *cluster.Map, report coordinator.Report) []string {
 	if len(gateways) == 0 {
 		outages = append(outages, "S3 is unavailable: no gateway is up and out of maintenance")
 	}
-	if err := controller.CheckWritable(clusterMap); err != nil {
+	if err := allocator.CheckWritable(clusterMap); err != nil {
 		outages = append(outages, "writes are refused: "+err.Error())
 	}
 	if blockCount := report.Summary.UndecodableBlockCount; blockCount > 0 {

@@ -8,8 +8,8 @@ import (
 	"restripe/internal/base/errkind"
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/redundancy"
-	"restripe/internal/control/controller"
 	"restripe/internal/control/coordinator"
+	"restripe/internal/control/reporting"
 	"restripe/internal/storage/shardclient"
 	"restripe/internal/storage/shardstore"
 )
@@ -111,7 +111,7 @@ func (client *Client) scrubRestoredRows(ctx context.Context, restore cluster.Res
 			return false, err
 		}
 	}
-	scrubErr := client.waitForSummary(ctx, func(summary controller.Summary) (string, error) {
+	scrubErr := client.waitForSummary(ctx, func(summary reporting.Summary) (string, error) {
 		pending, err := checkScrubProgress(summary)
 		if summary.Scrub.VolumeCount == 0 {
 			// Undecodable blocks matter only if they belong to an object.

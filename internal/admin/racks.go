@@ -9,7 +9,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"restripe/internal/cluster"
-	"restripe/internal/control/controller"
+	"restripe/internal/control/reporting"
 )
 
 // RackLossStatus says what the loss of one more rack would leave of the data. Shards that are missing now count too.
@@ -24,7 +24,7 @@ type RackLossStatus struct {
 }
 
 // newRackLossStatus returns nil if there is no data.
-func newRackLossStatus(totals controller.RackLossTotals) *RackLossStatus {
+func newRackLossStatus(totals reporting.RackLossTotals) *RackLossStatus {
 	if len(totals.BytesByTolerance) == 0 {
 		return nil
 	}

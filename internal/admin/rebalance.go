@@ -7,8 +7,9 @@ import (
 
 	"restripe/internal/base/errkind"
 	"restripe/internal/cluster"
-	"restripe/internal/control/controller"
+	"restripe/internal/control/converter"
 	"restripe/internal/control/coordinator"
+	"restripe/internal/control/reporting"
 	"restripe/internal/metadata"
 )
 
@@ -43,11 +44,11 @@ func (client *Client) PlanRebalance(ctx context.Context, cohorts []string) (*Reb
 	if len(cohorts) == 0 {
 		cohorts = clusterMap.Rebalance.Cohorts
 	}
-	usage, err := controller.CollectNodeUsage(ctx, client.cluster, clusterMap)
+	usage, err := reporting.CollectNodeUsage(ctx, client.cluster, clusterMap)
 	if err != nil {
 		return nil, err
 	}
-	plan, err := controller.RunRebalancePass(ctx, client.cluster, clusterMap, cohorts, usage, 0)
+	plan, err := converter.RunRebalancePass(ctx, client.cluster, clusterMap, cohorts, usage, 0)
 	report := &RebalanceReport{
 		IsRunning: clusterMap.Rebalance.IsRunning(), MovingCount: usage.Moves.VolumeCount, Planned: newBacklog(plan.Planned), PlannedBytes: plan.PlannedBytes,
 	}
@@ -98,7 +99,7 @@ func (client *Client) WaitForRebalance(ctx context.Context, onProgress func(pend
 	})
 }
 
-func describeRebalance(clusterMap *cluster.Map, backlog controller.Backlog) string {
+func describeRebalance(clusterMap *cluster.Map, backlog reporting.Backlog) string {
 	description := describeBacklog(backlog, "a move")
 	if awaited := clusterMap.ListAwaitedNodes(); len(awaited) > 0 {
 		description += fmt.Sprintf("; node %s is down or in maintenance", awaited[0].Name)

@@ -5,9 +5,9 @@ import (
 
 	"restripe/internal/base/timewindow"
 	"restripe/internal/cluster"
-	"restripe/internal/control/controller"
 	"restripe/internal/control/coordinator"
 	"restripe/internal/control/ranges"
+	"restripe/internal/control/reporting"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
 )
@@ -94,7 +94,7 @@ type Status struct {
 	Tablets     []TabletStatus `json:"tablets"`
 	Ranges      RangeStatus    `json:"ranges"`
 	// Outbox has the deletions and completions of moved keys that await their delivery to another tablet.
-	Outbox controller.OutboxBacklog `json:"outbox"`
+	Outbox reporting.OutboxBacklog `json:"outbox"`
 	// Conversion is the latest wave, or nil.
 	Conversion *ConversionReport `json:"conversion,omitempty"`
 }
@@ -242,7 +242,7 @@ type ConversionReport struct {
 	// ForcedMoveBytes, in a plan only, is in the shards that must move to other nodes. Minimum omits them.
 	ForcedMoveBytes int64 `json:"forced_move_bytes,omitempty"`
 	// SpaceShortfalls, in a plan only, lists the nodes on which the wave does not fit, the largest shortfall first.
-	SpaceShortfalls []controller.SpaceShortfall `json:"space_shortfalls,omitempty"`
+	SpaceShortfalls []reporting.SpaceShortfall `json:"space_shortfalls,omitempty"`
 	// Measured is counted at the sockets and files of the storage nodes, retries included.
 	Measured metadata.Traffic `json:"measured"`
 	// PerNode compares the busiest node's part of Measured with the mean.
@@ -256,5 +256,5 @@ type ConversionReport struct {
 	Repair metadata.Traffic `json:"repair"`
 	Scrub  metadata.Traffic `json:"scrub"`
 	// Blocked lists volumes that cannot reach their target until an operator acts.
-	Blocked []controller.BlockedVolume `json:"blocked"`
+	Blocked []reporting.BlockedVolume `json:"blocked"`
 }

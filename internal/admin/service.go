@@ -6,7 +6,7 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
-	"restripe/internal/control/controller"
+	"restripe/internal/control/allocator"
 )
 
 // A stop, a drain and a removal share these checks of what clients need: a placement for their writes, and a gateway.
@@ -30,7 +30,7 @@ func listPlacementObstacles(clusterMap *cluster.Map, ids []topology.NodeID, chan
 	}
 	expected := cluster.ListNodeIDs(clusterMap.ListNodes(func(node cluster.Node) bool { return !node.State.NeedsRebuild() }))
 	for _, before := range []*cluster.Map{clusterMap, clusterMap.PreviewNodes(expected, markReturned)} {
-		if err := controller.CheckWritable(before.PreviewNodes(ids, change)); err != nil && controller.CheckWritable(before) == nil {
+		if err := allocator.CheckWritable(before.PreviewNodes(ids, change)); err != nil && allocator.CheckWritable(before) == nil {
 			return []string{"writes would be refused: " + err.Error()}
 		}
 	}

@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"restripe/internal/cluster"
-	"restripe/internal/control/controller"
+	"restripe/internal/control/reporting"
 )
 
 const sharingConsequence = "its volumes would be shared with other cohorts, and converted to the most durable of their profiles"
@@ -41,7 +41,7 @@ func (shortage cohortShortage) describeRefusal(consequence string) string {
 
 // listCohortObstacles names each cohort that a drain would make too small. With allowsOtherCohorts, it names only
 // those whose volumes would overfill their receivers.
-func listCohortObstacles(selected selection, usage controller.UsageReport, allowsOtherCohorts bool) (reasons []string) {
+func listCohortObstacles(selected selection, usage reporting.UsageReport, allowsOtherCohorts bool) (reasons []string) {
 	for _, shortage := range listCohortShortages(selected) {
 		var storedBytes, freeBytes int64
 		var names []string

@@ -7,7 +7,7 @@ import (
 
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
-	"restripe/internal/control/controller"
+	"restripe/internal/control/reporting"
 )
 
 // selectFirstNode has the cohorts old and new, with a node in each of their racks. It selects the first node of old.
@@ -39,7 +39,7 @@ func TestCohortObstacles(t *testing.T) {
 		"allowed":           {fullRacks, fullRacks, true, 150, "^$"},
 		"full receiver":     {fullRacks, fullRacks, true, 151, "holds 151 bytes.* 150 free"},
 	} {
-		usage := controller.UsageReport{Nodes: map[topology.NodeID]controller.NodeUsage{2: {StoredBytes: test.storedBytes}}}
+		usage := reporting.UsageReport{Nodes: map[topology.NodeID]reporting.NodeUsage{2: {StoredBytes: test.storedBytes}}}
 		require.Regexp(t, test.expectedPattern, joinReasons(listCohortObstacles(selectFirstNode(test.oldRacks, test.newRacks), usage, test.allowsOtherCohorts)), name)
 	}
 }

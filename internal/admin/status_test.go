@@ -10,8 +10,8 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
-	"restripe/internal/control/controller"
 	"restripe/internal/control/coordinator"
+	"restripe/internal/control/replicaset"
 	"restripe/internal/metadata"
 	"restripe/internal/tablet"
 )
@@ -31,7 +31,7 @@ func (scenario statusScenario) buildStatus() *Status {
 	report := coordinator.Report{TabletFailures: map[tablet.ID]string{1: scenario.failure}}
 	report.Totals.LogicalBytes = 100
 	report.Totals.LogicalBytesByFaultTolerance = map[int]int64{scenario.dataTolerance: 100}
-	entry, membership := cluster.Tablet{ID: 1}, controller.Membership{Tablet: 1, Leader: 12}
+	entry, membership := cluster.Tablet{ID: 1}, replicaset.Membership{Tablet: 1, Leader: 12}
 	for index := range 12 {
 		node := cluster.Node{State: cluster.NodeUp, NodeInfo: cluster.NodeInfo{
 			ID: topology.NodeID(index + 1), Name: fmt.Sprint("n", index), Rack: fmt.Sprint("r", index),
@@ -53,7 +53,7 @@ func (scenario statusScenario) buildStatus() *Status {
 		report.StaleTablets = []coordinator.StaleTablet{*scenario.stale}
 	}
 	if scenario.stale == nil || scenario.stale.HasAnswered {
-		report.Memberships = []controller.Membership{membership}
+		report.Memberships = []replicaset.Membership{membership}
 	}
 	return newStatus(new(cluster.Map).ApplyDelta(delta), report)
 }

@@ -13,8 +13,9 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
-	"restripe/internal/control/controller"
 	"restripe/internal/control/coordinator"
+	"restripe/internal/control/replicaset"
+	"restripe/internal/control/reporting"
 	"restripe/internal/tablet"
 )
 
@@ -104,11 +105,11 @@ func (client *Client) checkStop(ctx context.Context, selected selection) (*StopR
 	if err != nil {
 		return nil, err
 	}
-	request := controller.PreviewRequest{
+	request := reporting.PreviewRequest{
 		Nodes: selected.listIDs(), NeedsMargin: true,
 		AlsoStopped: append(silent, cluster.ListNodeIDs(clusterMap.ListNodes(cluster.Node.IsInMaintenance))...),
 	}
-	preview, err := controller.CollectPreviews(ctx, client.cluster, clusterMap, request)
+	preview, err := reporting.CollectPreviews(ctx, client.cluster, clusterMap, request)
 	if err != nil {
 		return nil, err
 	}
@@ -148,7 +149,7 @@ func (report *StopReport) addNodes(stopped *cluster.Map, nodes []cluster.Node) {
 }
 
 // addTablet checks every step of a change of members, because the change can advance between the check and the stop.
-func (report *StopReport) addTablet(clusterMap, stopped *cluster.Map, membership controller.Membership, ids []topology.NodeID) {
+func (report *StopReport) addTablet(clusterMap, stopped *cluster.Map, membership replicaset.Membership, ids []topology.NodeID) {
 	reason := ""
 	for _, voters := range membership.ListVoterSets(clusterMap) {
 		remainingCount, selectedCount := 0, 0
@@ -165,8 +166,8 @@ func (report *StopReport) addTablet(clusterMap, stopped *cluster.Map, membership
 		}
 		tolerance := remainingCount - (len(voters)/2 + 1)
 		report.MinFaultTolerance = min(report.MinFaultTolerance, tolerance)
-		if reason == "" && tolerance < controller.GetRequiredTolerance(remainingCount+selectedCount < len(voters)) {
-			reason = fmt.Sprintf("tablet %d %s, with %d of %d voters", membership.Tablet, controller.DescribeTolerance(tolerance), remainingCount, len(voters))
+		if reason == "" && tolerance < reporting.GetRequiredTolerance(remainingCount+selectedCount < len(voters)) {
+			reason = fmt.Sprintf("tablet %d %s, with %d of %d voters", membership.Tablet, reporting.DescribeTolerance(tolerance), remainingCount, len(voters))
 		} else if err := checkSpaceAfterStop(stopped, voters, membership.MembersLowOnSpace); reason == "" && err != nil {
 			reason = fmt.Sprintf("tablet %d would refuse writes: %v", membership.Tablet, err)
 		}

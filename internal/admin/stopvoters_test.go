@@ -9,7 +9,7 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
-	"restripe/internal/control/controller"
+	"restripe/internal/control/replicaset"
 	"restripe/internal/metadata"
 	"restripe/internal/tablet"
 )
@@ -34,7 +34,7 @@ func TestStopCheckCoversEveryStepOfAChangeOfMembers(t *testing.T) {
 		{"svvvvvvv", cluster.ReplicaMove{}, []topology.NodeID{1, 2, 3}, ""},
 		{"sssvvvvv", cluster.ReplicaMove{}, []topology.NodeID{4}, ""},
 	} {
-		delta, membership := cluster.Delta{Tablets: []cluster.Tablet{{ID: 1, Move: testCase.move}}}, controller.Membership{Tablet: 1}
+		delta, membership := cluster.Delta{Tablets: []cluster.Tablet{{ID: 1, Move: testCase.move}}}, replicaset.Membership{Tablet: 1}
 		for index, kind := range testCase.members {
 			info := cluster.NodeInfo{ID: topology.NodeID(index + 1), Rack: fmt.Sprint(index), Roles: []config.Role{config.RoleMetadata}}
 			delta.Nodes = append(delta.Nodes, cluster.Node{NodeInfo: info, State: cluster.NodeUp})

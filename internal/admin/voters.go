@@ -10,7 +10,7 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/voterplan"
-	"restripe/internal/control/controller"
+	"restripe/internal/control/replicaset"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
 	"restripe/internal/tablet"
@@ -102,7 +102,7 @@ func (status *Status) addVoterWarning(clusterMap *cluster.Map) {
 }
 
 // addVoterRackWarning reports the tablets that the loss of one rack would leave without a quorum.
-func (status *Status) addVoterRackWarning(clusterMap *cluster.Map, memberships []controller.Membership) {
+func (status *Status) addVoterRackWarning(clusterMap *cluster.Map, memberships []replicaset.Membership) {
 	for _, membership := range memberships {
 		var voters []topology.Peer
 		for _, member := range membership.Members {
@@ -121,7 +121,7 @@ func (status *Status) addVoterRackWarning(clusterMap *cluster.Map, memberships [
 }
 
 // addDivergedReplicas reports the members that have stopped because their committed log conflicts with the leader's.
-func (status *Status) addDivergedReplicas(clusterMap *cluster.Map, membership controller.Membership) {
+func (status *Status) addDivergedReplicas(clusterMap *cluster.Map, membership replicaset.Membership) {
 	for _, member := range membership.Members {
 		if member.HasDiverged {
 			status.addProblem("the replica of tablet %d on node %s has diverged from its leader, and may hold writes that the tablet has lost: "+
@@ -131,7 +131,7 @@ func (status *Status) addDivergedReplicas(clusterMap *cluster.Map, membership co
 }
 
 // addMetadataShortages requires that the nodes have been added. A shortage is only a warning, because no redundancy is lost.
-func (status *Status) addMetadataShortages(memberships []controller.Membership) {
+func (status *Status) addMetadataShortages(memberships []replicaset.Membership) {
 	isLowByID := map[string]bool{}
 	for _, membership := range memberships {
 		for _, id := range membership.MembersLowOnSpace {

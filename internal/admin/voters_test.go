@@ -6,18 +6,18 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/control/controller"
 	"restripe/internal/control/coordinator"
+	"restripe/internal/control/replicaset"
 	"restripe/internal/tablet"
 )
 
 func TestStatusWarnsOfTabletThatOneRackCanStop(t *testing.T) {
 	for racks, isExpected := range map[string]bool{"aaabbbcc": false, "aaaabcde": true, "aaaaabcd": true} {
-		clusterMap, membership := newDrainingMap(racks), controller.Membership{Tablet: 1}
+		clusterMap, membership := newDrainingMap(racks), replicaset.Membership{Tablet: 1}
 		for _, node := range clusterMap.Nodes {
 			membership.Members = append(membership.Members, tablet.Member{Peer: node.GetPeer(), IsVoter: true, IsCurrent: true})
 		}
-		warnings := newStatus(clusterMap, coordinator.Report{Memberships: []controller.Membership{membership}}).Warnings
+		warnings := newStatus(clusterMap, coordinator.Report{Memberships: []replicaset.Membership{membership}}).Warnings
 		require.Equal(t, isExpected, strings.Contains(joinReasons(warnings), "the metadata of 1 tablet would not survive the loss of a rack"), racks)
 	}
 }

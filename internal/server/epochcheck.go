@@ -14,7 +14,7 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
-	"restripe/internal/control/controller"
+	"restripe/internal/control/reporting"
 	"restripe/internal/metadata"
 )
 
@@ -127,8 +127,8 @@ func (checker *epochChecker) checkAnsweringNodes(ctx context.Context, clusterMap
 // in clusterMap. It asks the tablets only if an argument has changed.
 func (checker *epochChecker) getUnreachableBytes(ctx context.Context, clusterMap *cluster.Map, upNodes []topology.NodeID) (int64, error) {
 	if checker.summarizedMap != clusterMap || !slices.Equal(checker.summarizedNodes, upNodes) {
-		request := controller.SummaryRequest{MapVersion: clusterMap.Version, UpNodes: upNodes}
-		summary, err := controller.RequestSummaries(ctx, checker.rootFile.cluster, clusterMap, request)
+		request := reporting.SummaryRequest{MapVersion: clusterMap.Version, UpNodes: upNodes}
+		summary, err := reporting.RequestSummaries(ctx, checker.rootFile.cluster, clusterMap, request)
 		if err != nil {
 			return 0, err
 		}

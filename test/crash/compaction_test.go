@@ -20,7 +20,7 @@ import (
 
 	"restripe/internal/admin"
 	"restripe/internal/cluster"
-	"restripe/internal/control/controller"
+	"restripe/internal/control/allocator"
 	"restripe/internal/devtools/workload"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
@@ -29,7 +29,7 @@ import (
 )
 
 // maxOpenVolumeCount is for one tablet: the general and staging volumes of gateways, and a packed one.
-const maxOpenVolumeCount = 2*controller.OpenVolumeTarget + 1
+const maxOpenVolumeCount = 2*allocator.OpenVolumeTarget + 1
 
 var (
 	restartCount  = flag.Int("restarts", 10, "number of rolling node restarts")

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/admin"
-	"restripe/internal/control/controller"
+	"restripe/internal/control/reporting"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
 	"restripe/internal/storage/shardstore/memfs"
@@ -107,7 +107,7 @@ func TestCommittedMergeKeepsOldParityWhileNodesAreDown(t *testing.T) {
 			c.stopNodes(lostNodes...)
 			c.resumeBackgroundWork()
 			c.waitUntil("the retire step waits for the nodes", func() string {
-				summary, err := controller.CollectSummaries(c.ctx, c.client, c.syncMap(), nil)
+				summary, err := reporting.CollectSummaries(c.ctx, c.client, c.syncMap(), nil)
 				require.NoError(t, err)
 				require.NotEmpty(t, c.getVolume(volume.ID).Retiring, "the old parity was retired while 4 data shards were unreachable")
 				if strings.Contains(summary.Conversion.WaitReason, "is not healthy") {
@@ -184,7 +184,7 @@ func TestScrubReadsTheParityOfAnUncommittedSplit(t *testing.T) {
 	go func() { pauseResult <- c.admin.PauseConversion(c.ctx) }()
 	c.waitUntil("the tablet has the pause", func() string {
 		clusterMap := c.syncMap()
-		if _, err := controller.CollectSummaries(c.ctx, c.client, clusterMap, nil); err != nil || !clusterMap.IsVolumePaused(volume) {
+		if _, err := reporting.CollectSummaries(c.ctx, c.client, clusterMap, nil); err != nil || !clusterMap.IsVolumePaused(volume) {
 			return fmt.Sprint("a running wave, error ", err)
 		}
 		return ""

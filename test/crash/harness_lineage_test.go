@@ -10,7 +10,7 @@ import (
 
 	"restripe/internal/base/topology"
 	"restripe/internal/config"
-	"restripe/internal/control/controller"
+	"restripe/internal/control/replicaset"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
 	"restripe/internal/tablet"
@@ -40,7 +40,7 @@ func (c *testCluster) waitForVoterCount(expectedCount int) {
 	c.t.Helper()
 	c.waitUntil(fmt.Sprintf("the root and the tablet have %d voters", expectedCount), func() string {
 		for _, id := range []tablet.ID{metadata.RootTablet, 1} {
-			membership, err := controller.GetMembership.Call(c.ctx, c.client.Router, id, metadata.Empty{})
+			membership, err := replicaset.GetMembership.Call(c.ctx, c.client.Router, id, metadata.Empty{})
 			voterCount := 0
 			for _, member := range membership.Members {
 				if member.IsVoter {

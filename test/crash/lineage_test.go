@@ -17,8 +17,8 @@ import (
 	"restripe/internal/admin"
 	"restripe/internal/base/clock"
 	"restripe/internal/base/errkind"
-	"restripe/internal/control/controller"
 	"restripe/internal/control/coordinator"
+	"restripe/internal/control/replicaset"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
 	"restripe/internal/tablet"
@@ -214,7 +214,7 @@ func (c *testCluster) requireNoLeader() {
 	for _, id := range []tablet.ID{metadata.RootTablet, 1} {
 		calls.Go(func() {
 			for clock.Sleep(ctx, pollInterval) == nil {
-				if _, err := controller.GetMembership.Call(ctx, c.client.Router, id, metadata.Empty{}); err == nil {
+				if _, err := replicaset.GetMembership.Call(ctx, c.client.Router, id, metadata.Empty{}); err == nil {
 					c.t.Errorf("the former sole voter leads tablet %d", id)
 					return
 				}

@@ -21,7 +21,7 @@ import (
 
 	"restripe/internal/admin"
 	"restripe/internal/cluster"
-	"restripe/internal/control/controller"
+	"restripe/internal/control/replicaset"
 	"restripe/internal/devtools/workload"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
@@ -284,7 +284,7 @@ func (c *testCluster) blockMoves() (blocker *callBlocker, listDestinations func(
 }
 
 func (c *testCluster) findObjectTabletLeader() *testNode {
-	membership, err := controller.GetMembership.Call(c.ctx, c.client.Router, 1, metadata.Empty{})
+	membership, err := replicaset.GetMembership.Call(c.ctx, c.client.Router, 1, metadata.Empty{})
 	require.NoError(c.t, err)
 	name := c.syncMap().Nodes[membership.Leader].Name
 	index := slices.IndexFunc(c.metadataNodes, func(node *testNode) bool { return node.settings.Name == name })

@@ -17,7 +17,7 @@ import (
 	"restripe/internal/admin"
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/redundancy"
-	"restripe/internal/control/controller"
+	"restripe/internal/control/reporting"
 	"restripe/internal/devtools/workload"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
@@ -66,7 +66,7 @@ func TestUndecodableBlockIsSkippedAndDecodedAfterANodeReturns(t *testing.T) {
 	require.Equal(t, shardCount, c.getVolume(volume.ID).ShardCount, "a read, a scrub or an audit has taken the skipped block for new damage")
 	selector := cluster.NodeSelector{Names: []string{lostNodes[0].settings.Name}}
 	require.ErrorContains(t, c.admin.RemoveNodes(c.ctx, selector, true, true), "undecodable blocks")
-	preview, err := controller.CollectPreviews(c.ctx, c.client, c.syncMap(), controller.PreviewRequest{Nodes: volume.ListSlotNodes()[4:5]})
+	preview, err := reporting.CollectPreviews(c.ctx, c.client, c.syncMap(), reporting.PreviewRequest{Nodes: volume.ListSlotNodes()[4:5]})
 	require.NoError(t, err)
 	require.Equal(t, 1, preview.Refusals.VolumeCount, "a stop of a node with a remaining chunk")
 
@@ -133,11 +133,11 @@ func TestReadableRowWithoutChecksumsRegainsItsRedundancy(t *testing.T) {
 func TestListingOfDamagedObjectsCountsSilentNodesAsDown(t *testing.T) {
 	c := startCluster(t, newClusterOptions(erasure.Nested, wideProfile))
 	_, volume, _ := c.putSealedRow()
-	filter := controller.DamageFilter{SilentNodes: volume.ListSlotNodes()[:4], MinCondition: redundancy.Unreadable}
+	filter := reporting.DamageFilter{SilentNodes: volume.ListSlotNodes()[:4], MinCondition: redundancy.Unreadable}
 	bucket, err := metadata.GetBucket.Call(c.ctx, c.client.Router, metadata.RootTablet, c.getTarget().Bucket)
 	require.NoError(t, err)
-	query := controller.DamageQuery{DamageFilter: filter, ContentSpan: metadata.ContentSpan{Bucket: bucket.ID}, Limit: 10}
-	page, err := controller.ListDamagedObjects.Call(c.ctx, c.client.Router, 1, query)
+	query := reporting.DamageQuery{DamageFilter: filter, ContentSpan: metadata.ContentSpan{Bucket: bucket.ID}, Limit: 10}
+	page, err := reporting.ListDamagedObjects.Call(c.ctx, c.client.Router, 1, query)
 	require.NoError(t, err)
 	require.Len(t, page.Objects, 1)
 }

@@ -17,8 +17,8 @@ import (
 
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
-	"restripe/internal/control/controller"
 	"restripe/internal/control/coordinator"
+	"restripe/internal/control/fencing"
 	"restripe/internal/devtools/workload"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
@@ -101,17 +101,17 @@ func TestTabletThatLacksAConfirmedMoveIsQuarantinedOnce(t *testing.T) {
 		c.stopNodes(c.metadataNodes[1])
 		c.startNodes(c.metadataNodes[1])
 	}
-	confirmClaim := func(claim controller.LineageClaim) controller.LineageClaim {
-		confirmation, err := controller.ConfirmLineages.Call(c.ctx, c.client.Router, metadata.RootTablet, []controller.LineageClaim{claim})
+	confirmClaim := func(claim fencing.LineageClaim) fencing.LineageClaim {
+		confirmation, err := fencing.ConfirmLineages.Call(c.ctx, c.client.Router, metadata.RootTablet, []fencing.LineageClaim{claim})
 		require.NoError(t, err)
-		return controller.LineageClaim{Tablet: claim.Tablet, Lineage: confirmation.Heads[claim.Tablet]}
+		return fencing.LineageClaim{Tablet: claim.Tablet, Lineage: confirmation.Heads[claim.Tablet]}
 	}
 	objects := c.putObjects("moved/", smallSizes)
 	c.moveObjects(objects)
 	restartVoter()
 	require.False(t, c.syncMap().Restore.HasQuarantine)
 
-	claim := confirmClaim(controller.LineageClaim{Tablet: 1})
+	claim := confirmClaim(fencing.LineageClaim{Tablet: 1})
 	require.GreaterOrEqual(t, claim.Lineage.MovedBytes, sumSizes(objects))
 	claim.Lineage.MovedBytes++
 	confirmClaim(claim)
@@ -203,10 +203,10 @@ func (c *testCluster) deleteVolumeUnderRegressedRoot(packed *metadata.Volume, ol
 	voter.metadataDisk = oldDisk
 	c.replaceAdminClients()
 	voter.startServer()
-	var confirmation controller.LineageConfirmation
+	var confirmation fencing.LineageConfirmation
 	c.waitUntil("the regressed root confirms lineages", func() string {
 		var err error
-		if confirmation, err = controller.ConfirmLineages.Call(c.ctx, c.client.Router, metadata.RootTablet, nil); err != nil {
+		if confirmation, err = fencing.ConfirmLineages.Call(c.ctx, c.client.Router, metadata.RootTablet, nil); err != nil {
 			return err.Error()
 		}
 		return ""

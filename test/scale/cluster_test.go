@@ -17,8 +17,9 @@ import (
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/mapclient"
 	"restripe/internal/config"
-	"restripe/internal/control/controller"
 	"restripe/internal/control/ranges/rangestest"
+	"restripe/internal/control/replicaset"
+	"restripe/internal/control/reporting"
 	"restripe/internal/devtools/devcluster"
 	"restripe/internal/gateway/object"
 	"restripe/internal/metadata"
@@ -197,9 +198,9 @@ func (c *scaleCluster) waitForMap(ctx context.Context, isExpected func(*cluster.
 }
 
 // waitForSummary polls the sum of all tablets' summaries, under a map that is at least as new as the client's.
-func (c *scaleCluster) waitForSummary(ctx context.Context, isExpected func(controller.Summary) bool) error {
+func (c *scaleCluster) waitForSummary(ctx context.Context, isExpected func(reporting.Summary) bool) error {
 	return waitUntil(ctx, func() (bool, error) {
-		summary, err := controller.CollectSummaries(ctx, c.client, c.client.GetMap(), nil)
+		summary, err := reporting.CollectSummaries(ctx, c.client, c.client.GetMap(), nil)
 		return isExpected(summary), err
 	})
 }
@@ -221,7 +222,7 @@ func findNode(clusterMap *cluster.Map, p *process) cluster.Node {
 
 // findLeader returns an index of c.servers.
 func (c *scaleCluster) findLeader(id tablet.ID) int {
-	membership, err := controller.GetMembership.Call(c.tb.Context(), c.client.Router, id, metadata.Empty{})
+	membership, err := replicaset.GetMembership.Call(c.tb.Context(), c.client.Router, id, metadata.Empty{})
 	require.NoError(c.tb, err)
 	return slices.IndexFunc(c.servers, func(server *process) bool {
 		return server.nodes[0].Name == c.client.GetMap().Nodes[membership.Leader].Name

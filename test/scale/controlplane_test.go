@@ -17,7 +17,7 @@ import (
 	"restripe/internal/base/codec"
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/mapclient"
-	"restripe/internal/control/controller"
+	"restripe/internal/control/reporting"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
 	"restripe/internal/tablet"
@@ -148,7 +148,7 @@ func (c *scaleCluster) measureAudit(waitUntilAudited func(context.Context, *admi
 
 // measureFailover kills a server that does not lead the root, and waits until every tablet has summarized its volumes.
 func (c *controlPlane) measureFailover() {
-	hasAllVolumes := func(summary controller.Summary) bool { return summary.VolumeCount == c.volumeCount }
+	hasAllVolumes := func(summary reporting.Summary) bool { return summary.VolumeCount == c.volumeCount }
 	require.NoError(c.tb, c.waitForSummary(c.tb.Context(), hasAllVolumes))
 	killed := c.servers[(c.findLeader(metadata.RootTablet)+1)%c.serverCount]
 	killed.killNodes()
@@ -170,19 +170,19 @@ func (c *controlPlane) startWave() {
 		_, err := client.StartConversion(ctx, request)
 		return err
 	})
-	c.measureRate("merged-volumes/s", func(summary controller.Summary) int64 { return summary.Converted.LogicalBytes })
+	c.measureRate("merged-volumes/s", func(summary reporting.Summary) int64 { return summary.Converted.LogicalBytes })
 	c.measureStatus("wave-status-s")
 }
 
 // measureRate waits until getBytes is positive, and reports by how many volumes it then grows per second.
-func (c *controlPlane) measureRate(metric string, getBytes func(controller.Summary) int64) {
+func (c *controlPlane) measureRate(metric string, getBytes func(reporting.Summary) int64) {
 	var byteCounts [2]int64
 	var times [2]time.Time
 	ctx, cancel := context.WithTimeout(c.tb.Context(), phaseTimeout)
 	defer cancel()
 	for index := range times {
 		time.Sleep(2 * c.windowDuration)
-		require.NoError(c.tb, c.waitForSummary(ctx, func(summary controller.Summary) bool {
+		require.NoError(c.tb, c.waitForSummary(ctx, func(summary reporting.Summary) bool {
 			byteCounts[index], times[index] = getBytes(summary), time.Now()
 			return byteCounts[index] > 0
 		}))
@@ -217,7 +217,7 @@ func (c *controlPlane) measureRackLoss() {
 	rackIndex := (c.findLeader(metadata.RootTablet) + 1) % c.serverCount % c.rackCount
 	c.pauseRack("rack-detection-s", rackIndex)
 	c.measurePhase("repairs-queued-s", func(ctx context.Context) error {
-		return c.waitForSummary(ctx, func(summary controller.Summary) bool {
+		return c.waitForSummary(ctx, func(summary reporting.Summary) bool {
 			return int64(summary.Repair.VolumeCount) >= c.volumeCountsByRack[rackIndex].Load()
 		})
 	})
@@ -225,23 +225,23 @@ func (c *controlPlane) measureRackLoss() {
 	c.pauseRack("root-rack-detection-s", c.findLeader(metadata.RootTablet)%c.rackCount)
 
 	// Each slot that is rebuilt raises the fault tolerance of its volume by about 1.
-	sumTolerances := func(summary controller.Summary) (sum int64) {
+	sumTolerances := func(summary reporting.Summary) (sum int64) {
 		for tolerance, byteCount := range summary.LogicalBytesByFaultTolerance {
 			sum += int64(tolerance) * byteCount
 		}
 		return sum
 	}
 	var initialSum int64
-	require.NoError(c.tb, c.waitForSummary(c.tb.Context(), func(summary controller.Summary) bool {
+	require.NoError(c.tb, c.waitForSummary(c.tb.Context(), func(summary reporting.Summary) bool {
 		initialSum = sumTolerances(summary)
 		return true
 	}))
 	c.runAsAdmin("repair-start-s", func(ctx context.Context, client *admin.Client) error {
 		require.NoError(c.tb, c.updateSettings(ctx, client, func(settings *metadata.Settings) { settings.RepairDelay = 0 }))
 		require.NoError(c.tb, c.waitForPausedRacks(ctx, func(node cluster.Node) bool { return !node.State.NeedsRebuild() }))
-		return c.waitForSummary(ctx, func(controller.Summary) bool { return true })
+		return c.waitForSummary(ctx, func(reporting.Summary) bool { return true })
 	})
-	c.measureRate("repaired-slots/s", func(summary controller.Summary) int64 { return sumTolerances(summary) - initialSum })
+	c.measureRate("repaired-slots/s", func(summary reporting.Summary) int64 { return sumTolerances(summary) - initialSum })
 	c.measureStatus("repair-status-s")
 	c.reportWrongVerdicts()
 }

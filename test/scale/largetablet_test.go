@@ -16,7 +16,8 @@ import (
 
 	"restripe/internal/admin"
 	"restripe/internal/cluster"
-	"restripe/internal/control/controller"
+	"restripe/internal/control/replicaset"
+	"restripe/internal/control/reporting"
 	"restripe/internal/metadata"
 	"restripe/internal/shard"
 	"restripe/internal/tablet"
@@ -72,7 +73,7 @@ func runLargeTablet(tb testing.TB, volumeCount, volumeObjectCount int, windowDur
 	c.servers[c.findLeader(largeTabletID)].killNodes()
 	c.measurePhase("failover-s", c.lookUpRandomObject)
 	c.measurePhase("leader-start-s", func(ctx context.Context) error {
-		return c.waitForSummary(ctx, func(summary controller.Summary) bool { return summary.LogicalBytes > status.LogicalBytes })
+		return c.waitForSummary(ctx, func(summary reporting.Summary) bool { return summary.LogicalBytes > status.LogicalBytes })
 	})
 	c.measureLoad("get-after-failover", clientCount, windowDuration, c.lookUpRandomObject)
 	c.runAsAdmin("gc-s", func(ctx context.Context, client *admin.Client) error { return client.FreeGarbage(ctx, true) })
@@ -134,7 +135,7 @@ func (c *largeTablet) putRandomObject(ctx context.Context) error {
 func (c *largeTablet) waitForVoters(ctx context.Context) error {
 	return waitUntil(ctx, func() (bool, error) {
 		for _, id := range []tablet.ID{metadata.RootTablet, largeTabletID} {
-			membership, err := controller.GetMembership.Call(ctx, c.client.Router, id, metadata.Empty{})
+			membership, err := replicaset.GetMembership.Call(ctx, c.client.Router, id, metadata.Empty{})
 			voters := slices.DeleteFunc(membership.Members, func(member tablet.Member) bool { return !member.IsVoter || !member.IsCurrent })
 			if err != nil || len(voters) < len(c.servers) {
 				return false, err

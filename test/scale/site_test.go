@@ -18,7 +18,7 @@ import (
 	"restripe/internal/admin"
 	"restripe/internal/base/clock"
 	"restripe/internal/cluster"
-	"restripe/internal/control/controller"
+	"restripe/internal/control/reporting"
 	"restripe/internal/devtools/workload"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
@@ -232,7 +232,7 @@ func (s *site) loseRackInSplit(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	err = s.waitForSummary(ctx, func(summary controller.Summary) bool { return summary.Repair.VolumeCount == 0 })
+	err = s.waitForSummary(ctx, func(summary reporting.Summary) bool { return summary.Repair.VolumeCount == 0 })
 	if err != nil {
 		return err
 	}
@@ -265,7 +265,7 @@ func (s *site) restartServers() {
 }
 
 func (s *site) countVolumes() (volumeCount float64) {
-	require.NoError(s.tb, s.waitForSummary(s.tb.Context(), func(summary controller.Summary) bool {
+	require.NoError(s.tb, s.waitForSummary(s.tb.Context(), func(summary reporting.Summary) bool {
 		volumeCount = float64(summary.VolumeCount)
 		return true
 	}))

@@ -14,7 +14,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"restripe/internal/admin"
-	"restripe/internal/control/controller"
+	"restripe/internal/control/reporting"
 	"restripe/internal/metadata"
 )
 
@@ -158,7 +158,7 @@ func PrintConversion(output io.Writer, report *admin.ConversionReport) {
 }
 
 // FormatShortfallSummary returns one line about shortfalls, which must not be empty.
-func FormatShortfallSummary(shortfalls []controller.SpaceShortfall) string {
+func FormatShortfallSummary(shortfalls []reporting.SpaceShortfall) string {
 	var totalBytes int64
 	for _, shortfall := range shortfalls {
 		totalBytes += shortfall.ShortfallBytes
@@ -167,14 +167,14 @@ func FormatShortfallSummary(shortfalls []controller.SpaceShortfall) string {
 		FormatBytes(totalBytes), FormatBytes(shortfalls[0].ShortfallBytes), formatShortfallNode(shortfalls[0]))
 }
 
-func formatShortfallNode(shortfall controller.SpaceShortfall) string {
+func formatShortfallNode(shortfall reporting.SpaceShortfall) string {
 	if shortfall.Node == "" {
 		return "the nodes for the added parity"
 	}
 	return "node " + shortfall.Node
 }
 
-func printShortfalls(output io.Writer, shortfalls []controller.SpaceShortfall) {
+func printShortfalls(output io.Writer, shortfalls []reporting.SpaceShortfall) {
 	if len(shortfalls) == 0 {
 		return
 	}

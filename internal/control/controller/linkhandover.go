@@ -11,6 +11,7 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/mapclient"
+	"restripe/internal/control/converter"
 	"restripe/internal/metadata"
 	"restripe/internal/rpc"
 	"restripe/internal/rpc/health"
@@ -18,11 +19,11 @@ import (
 )
 
 const (
-	// Two intervals end before persistentFailureDuration. One exceeds the time in which a failed node is marked down.
+	// Two intervals end before PersistentFailureDuration. One exceeds the time in which a failed node is marked down.
 	linkCheckInterval = 10 * time.Second
 	linkCheckTimeout  = 5 * time.Second
 	// handoverDelay lets the steps that have failed before a relay existed succeed.
-	handoverDelay = 2 * callTimeout
+	handoverDelay = 2 * converter.CallTimeout
 	// A leader with more unreachable nodes is probably isolated, and cannot decode around them.
 	maxPreferredRelayCount = 3
 )
@@ -99,7 +100,7 @@ func (watcher *linkWatcher) findLinkSuccessor(
 			}
 		}
 	}
-	// In reconcileMembers, an excluded successor would hand the tablet back to a leader that is in service.
+	// In ReconcileMembers, an excluded successor would hand the tablet back to a leader that is in service.
 	return watcher.findVoterWithLinks(ctx, func(voter cluster.Node) bool {
 		return voter.IsInService() || voter.IsExcluded() && !clusterMap.Nodes[watcher.self].IsInService()
 	}, required...)
@@ -138,12 +139,4 @@ func (watcher *linkWatcher) updateRelays(ctx context.Context, table *rpc.RelayTa
 	previous := table.SwapRelays(relays)
 	hasNewRelay := func(entry metadata.Shard) bool { return relays[entry.Node].ID != 0 && previous[entry.Node].ID == 0 }
 	watcher.cancelSteps(hasNewRelay)
-}
-
-// getWorkState reports whether a step is running or postponed, and whether a step, a deletion or the announcement of moves has failed.
-// A move counts only if it has failed on a link of this leader, because its other errors can outlast any number of handovers.
-func (c *controller) getWorkState() (hasWorkers, hasFailures bool) {
-	hasWorkers, hasFailures = c.converter.getStepState()
-	return hasWorkers, hasFailures || c.deletions.getFailure() != "" || c.collector.hasFailedAnnouncement() ||
-		isLinkError(c.compactor.getLastFailure())
 }

@@ -12,6 +12,7 @@ import (
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/mapclient"
 	"restripe/internal/config"
+	"restripe/internal/control/controltest"
 	"restripe/internal/metadata"
 	"restripe/internal/rpc"
 	"restripe/internal/rpc/rpctest"
@@ -27,12 +28,12 @@ func startVotersWithBrokenLinks(t *testing.T, isExcluded [3]bool, brokenLinks [3
 	credentials := rpctest.NewCredentials(t)
 	var voters []*voterWithRoot
 	var peers []topology.Peer
-	roots := map[*voterWithRoot]*stubRoot{}
+	roots := map[*voterWithRoot]*controltest.StubRoot{}
 	for id := topology.NodeID(1); id <= 3; id++ {
 		endpoint, rootEndpoint := rpctest.StartEndpoint(t, credentials, topology.Peer{ID: id}), rpctest.StartEndpoint(t, credentials, topology.Peer{ID: 100 + id})
 		voter := &voterWithRoot{service: NewService(id, mapclient.New(endpoint.Client, []string{rootEndpoint.Peer.Address}))}
-		voter.host, roots[voter] = openTestHost(t, endpoint, nil), &stubRoot{}
-		mapclient.GetDelta.Handle(openTestHost(t, rootEndpoint, nil), roots[voter].getDelta)
+		voter.host, roots[voter] = openTestHost(t, endpoint, nil), &controltest.StubRoot{}
+		mapclient.GetDelta.Handle(openTestHost(t, rootEndpoint, nil), roots[voter].GetDelta)
 		require.NoError(t, tablet.Bootstrap(t.Context(), endpoint.Client, metadata.RootTablet, []topology.Peer{rootEndpoint.Peer}))
 		voter.service.HandleRootChecks(endpoint.Server)
 		voters, peers = append(voters, voter), append(peers, endpoint.Peer)
@@ -65,7 +66,7 @@ func startVotersWithBrokenLinks(t *testing.T, isExcluded [3]bool, brokenLinks [3
 			}
 			nodes = append(nodes, cluster.Node{NodeInfo: cluster.NodeInfo{ID: id, Address: address, Roles: []config.Role{config.RoleStorage}}, State: cluster.NodeUp})
 		}
-		roots[voter].delta.Store(&cluster.Delta{
+		roots[voter].Delta.Store(&cluster.Delta{
 			Version: 1, Nodes: nodes, Config: &cluster.Config{FormatVersion: cluster.FormatVersion, Settings: metadata.NewDefaultSettings()},
 		})
 		_, err := voter.service.cluster.SyncMap(t.Context())
@@ -118,12 +119,12 @@ func TestHandoverForBrokenLinksSelectsAVoterThatKeepsTheTablet(t *testing.T) {
 
 func TestFailedAnnouncementOfMovesCountsAsFailedWork(t *testing.T) {
 	t.Parallel()
-	confirmed, _ := startConfirmedTerm(t, &stubRoot{})
+	confirmed, _ := controltest.StartConfirmedTerm(t, &controltest.StubRoot{})
 	term, endTerm := context.WithCancel(t.Context())
 	defer endTerm()
-	c := NewService(1, confirmed.cluster).newController(term, confirmed.leader, confirmed.lineage)
+	c := NewService(1, confirmed.Cluster).newController(term, confirmed.Leader, confirmed.Lineage)
 	for range 2 {
-		require.Equal(t, term.Err(), c.collector.freeGarbage(t.Context(), metadata.Cutoffs{SelectsOldCopies: true}))
+		require.Equal(t, term.Err(), c.collector.FreeGarbage(t.Context(), metadata.Cutoffs{SelectsOldCopies: true}))
 		_, hasFailures := c.getWorkState()
 		require.Equal(t, term.Err() != nil, hasFailures)
 		// An index whose term has ended cannot list the destinations.

@@ -5,12 +5,11 @@ import (
 	"strings"
 
 	"restripe/internal/base/errkind"
+	"restripe/internal/control/fencing"
+	"restripe/internal/control/replicaset"
 	"restripe/internal/metadata"
 	"restripe/internal/tablet"
 )
-
-// RegressionRemedy is the advice for a tablet that has lost a change of its members.
-const RegressionRemedy = "start the metadata servers with their current disks, or take a new backup and restore it"
 
 // clientMethodPrefix starts the names of the tablet methods that serve S3 requests.
 const clientMethodPrefix = "metadata."
@@ -24,7 +23,7 @@ func (service *Service) CheckLeader(ctx context.Context, leader *tablet.Leader, 
 	}
 	id := leader.GetID()
 	recordedIndex := service.cluster.GetMap().Tablets[id].MembershipIndex
-	isBackupMethod := method == string(GetMembership) || method == string(metadata.UpdateSuspension)
+	isBackupMethod := method == string(replicaset.GetMembership) || method == string(metadata.UpdateSuspension)
 	if id == metadata.RootTablet || isBackupMethod || leader.GetMembership().Index >= recordedIndex {
 		return nil
 	}
@@ -33,5 +32,5 @@ func (service *Service) CheckLeader(ctx context.Context, leader *tablet.Leader, 
 	if err != nil || appliedIndex >= recordedIndex {
 		return err
 	}
-	return errkind.Unavailable.Errorf("tablet %d has lost the change of its members at log index %d, and the writes since: %s", id, recordedIndex, RegressionRemedy)
+	return errkind.Unavailable.Errorf("tablet %d has lost the change of its members at log index %d, and the writes since: %s", id, recordedIndex, fencing.RegressionRemedy)
 }

@@ -14,6 +14,8 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/mapclient"
+	"restripe/internal/control/controltest"
+	"restripe/internal/control/fencing"
 	"restripe/internal/metadata"
 	"restripe/internal/rpc/rpctest"
 	"restripe/internal/storage"
@@ -41,13 +43,13 @@ func openTestHost(t *testing.T, endpoint *rpctest.Endpoint, onLeadership func(co
 // startVotersWithoutRoot returns the voterCount voters of a tablet.
 func startVotersWithoutRoot(t *testing.T, voterCount int) (voters []*voterWithRoot) {
 	var peers []topology.Peer
-	credentials, root := rpctest.NewCredentials(t), &stubRoot{}
-	root.head.Store(&storage.Lineage{})
+	credentials, root := rpctest.NewCredentials(t), &controltest.StubRoot{}
+	root.Head.Store(&storage.Lineage{})
 	for id := topology.NodeID(1); int(id) <= voterCount; id++ {
 		endpoint, rootEndpoint := rpctest.StartEndpoint(t, credentials, topology.Peer{ID: id}), rpctest.StartEndpoint(t, credentials, topology.Peer{ID: 100 + id})
 		voter := &voterWithRoot{service: NewService(id, mapclient.New(endpoint.Client, []string{rootEndpoint.Peer.Address}))}
 		rootHost := openTestHost(t, rootEndpoint, nil)
-		ConfirmLineages.Handle(rootHost, root.confirmLineages)
+		fencing.ConfirmLineages.Handle(rootHost, root.ConfirmLineages)
 		mapclient.GetDelta.Handle(rootHost, func(context.Context, *tablet.Leader, tablet.RequestID, uint64) (cluster.Delta, error) {
 			if !voter.hasRoot.Load() {
 				return cluster.Delta{}, errkind.Unavailable.Errorf("tablet 0 has no leader")

@@ -7,7 +7,7 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
-	"restripe/internal/control/controller"
+	"restripe/internal/control/reporting"
 	"restripe/internal/rpc"
 )
 
@@ -152,12 +152,12 @@ func newDisplacedNode(node cluster.Node) cluster.Node {
 }
 
 func (service *Service) countExpectedBytes(ctx context.Context, id topology.NodeID) (int64, error) {
-	collectUsage := func(ctx context.Context, _ []struct{}) (controller.UsageReport, error) {
+	collectUsage := func(ctx context.Context, _ []struct{}) (reporting.UsageReport, error) {
 		clusterMap, err := service.cluster.SyncMap(ctx)
 		if err != nil {
-			return controller.UsageReport{}, err
+			return reporting.UsageReport{}, err
 		}
-		return controller.CollectNodeUsage(ctx, service.cluster, clusterMap)
+		return reporting.CollectNodeUsage(ctx, service.cluster, clusterMap)
 	}
 	usage, err := service.usageRequests.SubmitRequest(ctx, struct{}{}, collectUsage)
 	return usage.Nodes[id].StoredBytes, err

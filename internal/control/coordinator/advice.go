@@ -12,8 +12,8 @@ import (
 
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/reconfig"
-	"restripe/internal/control/controller"
 	"restripe/internal/control/durability"
+	"restripe/internal/control/reporting"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
 	"restripe/internal/shard"
@@ -48,7 +48,7 @@ type Cohort struct {
 	IsFrozen bool `json:"frozen"`
 	// IsPaused means that `convert pause` holds the cohort's conversions.
 	IsPaused bool `json:"paused"`
-	controller.CohortBytes
+	reporting.CohortBytes
 	// Own is estimated from the cluster's record, and Imported from the drive statistics of ImportedModels.
 	Own            durability.Estimate `json:"own_failure_rate"`
 	Imported       durability.Estimate `json:"imported_failure_rate"`
@@ -82,7 +82,7 @@ type advisor struct {
 	name string
 	// nodes excludes replaced nodes.
 	nodes    []cluster.Node
-	usage    controller.CohortUsage
+	usage    reporting.CohortUsage
 	record   cohortRecord
 	imported ModelHistories
 	// oversized are the profiles whose wave does not fit on some node.
@@ -94,7 +94,7 @@ func (c *coordinator) listCohorts(ctx context.Context, _ metadata.Empty) ([]Coho
 	if err != nil {
 		return nil, err
 	}
-	usage, err := controller.CollectCohortUsage(ctx, c.cluster, clusterMap)
+	usage, err := reporting.CollectCohortUsage(ctx, c.cluster, clusterMap)
 	if err != nil {
 		return nil, err
 	}
@@ -139,7 +139,7 @@ func (a advisor) adviseCohort(now time.Time, previewWave func(cluster.WaveReques
 		}
 		preview, err := previewWave(request)
 		// The preview includes the running conversions of other cohorts.
-		if err != nil || !slices.ContainsFunc(preview.Shortfalls, func(shortfall controller.SpaceShortfall) bool {
+		if err != nil || !slices.ContainsFunc(preview.Shortfalls, func(shortfall reporting.SpaceShortfall) bool {
 			return shortfall.Node == "" || cohort.SharedLogicalBytes > 0 || slices.Contains(cohort.Nodes, shortfall.Node)
 		}) {
 			return cohort, err
@@ -320,9 +320,9 @@ func (a advisor) estimateWave(from, to erasure.Profile) time.Duration {
 	bytesPerSlot := float64(a.usage.Cohorts[a.name].LogicalBytes) / float64(code.DataSlots)
 	cost := code.GetConversionCost(from, to, code.DataSlots)
 	nodes := slices.DeleteFunc(slices.Clone(a.nodes), func(node cluster.Node) bool { return !node.IsRemainingStorage() })
-	demands := controller.LinkDemands{}
+	demands := reporting.LinkDemands{}
 	for _, node := range nodes {
-		demands[node.ID] = controller.LinkDemand{
+		demands[node.ID] = reporting.LinkDemand{
 			SentBytes:     int64(bytesPerSlot * float64(min(cost.DiskRead, cost.Network)) / float64(len(nodes))),
 			ReceivedBytes: int64(bytesPerSlot * float64(cost.DiskWrite) / float64(len(nodes))),
 		}

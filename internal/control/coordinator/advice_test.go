@@ -10,8 +10,8 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
-	"restripe/internal/control/controller"
 	"restripe/internal/control/durability"
+	"restripe/internal/control/reporting"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
 )
@@ -76,7 +76,7 @@ func TestAdviceRecommendsOnlySplitsThatFitOnEveryNode(t *testing.T) {
 		a := newTestAdvisor(erasure.Profile{DataCount: 12, ParityCount: 3}, nil)
 		a.imported["A"] = newModelHistory(7, 1)
 		cohort, err := a.adviseCohort(observationStart, func(cluster.WaveRequest) (WaveProgress, error) {
-			return WaveProgress{Shortfalls: []controller.SpaceShortfall{{Node: fullNode}}}, nil
+			return WaveProgress{Shortfalls: []reporting.SpaceShortfall{{Node: fullNode}}}, nil
 		})
 		require.NoError(t, err)
 		require.Equal(t, expectedProfile, cohort.Advice.Recommended.String())
@@ -128,7 +128,7 @@ func newSiteAdvisor(profile erasure.Profile, rackCount int) advisor {
 		node.Rack, node.FreeBytes, node.RepairFreeBytes, node.CapacityBytes = fmt.Sprint(index%rackCount), 8e12, 8e12, 28e12
 		a.Nodes[node.ID], a.nodes = node, append(a.nodes, node)
 	}
-	a.usage.Cohorts = map[string]controller.CohortBytes{a.name: {LogicalBytes: 12e15}}
+	a.usage.Cohorts = map[string]reporting.CohortBytes{a.name: {LogicalBytes: 12e15}}
 	a.imported["A"] = newModelHistory(2, 1)
 	return a
 }

@@ -7,8 +7,8 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
-	"restripe/internal/control/controller"
 	"restripe/internal/control/durability"
+	"restripe/internal/control/reporting"
 	"restripe/internal/erasure"
 )
 
@@ -160,7 +160,7 @@ func (record *cohortRecord) getLatestUnrepairedLoss() (lostAt time.Time) {
 }
 
 // finishRepairs ends the repair of the nodes that are gone in clusterMap and have no shard left in usage.
-func (record *cohortRecord) finishRepairs(clusterMap *cluster.Map, usage controller.CohortUsage, now time.Time) (hasChanged bool) {
+func (record *cohortRecord) finishRepairs(clusterMap *cluster.Map, usage reporting.CohortUsage, now time.Time) (hasChanged bool) {
 	for id, entry := range record.Outages {
 		node := clusterMap.Nodes[id]
 		if entry.IsRepaired || !node.State.NeedsRebuild() || usage.UnrepairedNodes[id] {
@@ -177,6 +177,6 @@ func (record *cohortRecord) finishRepairs(clusterMap *cluster.Map, usage control
 }
 
 // getRepairReadBytes returns what the repair of one mean node reads under profile.
-func getRepairReadBytes(share controller.CohortBytes, nodeCount int, profile erasure.Profile) int64 {
+func getRepairReadBytes(share reporting.CohortBytes, nodeCount int, profile erasure.Profile) int64 {
 	return int64(float64(share.LogicalBytes) * float64(profile.GetWidth()) / float64(max(1, nodeCount)))
 }

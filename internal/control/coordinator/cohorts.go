@@ -8,8 +8,8 @@ import (
 
 	"restripe/internal/base/errkind"
 	"restripe/internal/cluster"
-	"restripe/internal/control/controller"
 	"restripe/internal/control/durability"
+	"restripe/internal/control/reporting"
 	"restripe/internal/metadata"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/table"
@@ -103,7 +103,7 @@ func (c *coordinator) observeCohorts(ctx context.Context, clusterMap *cluster.Ma
 	c.repairsCheckedAt = time.Now()
 	usageCtx, cancel := context.WithTimeout(ctx, summaryTimeout)
 	defer cancel()
-	usage, err := controller.CollectCohortUsage(usageCtx, c.cluster, clusterMap)
+	usage, err := reporting.CollectCohortUsage(usageCtx, c.cluster, clusterMap)
 	if err != nil {
 		return err
 	}

@@ -10,7 +10,7 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
-	"restripe/internal/control/controller"
+	"restripe/internal/control/reporting"
 )
 
 const emptyNodeCheckInterval = 5 * time.Second
@@ -46,7 +46,7 @@ func (m *monitor) updateEmptyNodes(ctx context.Context, clusterMap *cluster.Map)
 	if hasSuspectLinks && slices.ContainsFunc(nodes, func(node cluster.Node) bool { return node.State != cluster.NodeUp }) {
 		ctx, cancel := context.WithTimeout(ctx, summaryTimeout)
 		defer cancel()
-		usage, err := controller.CollectNodeUsage(ctx, m.cluster, clusterMap)
+		usage, err := reporting.CollectNodeUsage(ctx, m.cluster, clusterMap)
 		if err != nil {
 			return err
 		}

@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"restripe/internal/cluster"
-	"restripe/internal/control/controller"
+	"restripe/internal/control/fencing"
 	"restripe/internal/storage"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/table"
@@ -24,7 +24,7 @@ func (service *Service) readRootLineage(reader tablet.Reader) (storage.Lineage, 
 	if err != nil {
 		return storage.Lineage{}, err
 	}
-	lineage, err := controller.ReadLineage(reader, loaded.Restore.Epoch)
+	lineage, err := fencing.ReadLineage(reader, loaded.Restore.Epoch)
 	lineage.IssuerID = service.getIssuerID(loaded.Restore)
 	if err == nil {
 		lineage.MovedBytes, _, err = movedBytesTable.Get(reader, nil)
@@ -42,25 +42,25 @@ func (service *Service) getIssuerID(restore cluster.Restore) uint64 {
 
 // confirmLineages is a single read unless a claim has a new token or new moves.
 func (service *Service) confirmLineages(
-	ctx context.Context, leader *tablet.Leader, _ tablet.RequestID, claims []controller.LineageClaim,
-) (controller.LineageConfirmation, error) {
+	ctx context.Context, leader *tablet.Leader, _ tablet.RequestID, claims []fencing.LineageClaim,
+) (fencing.LineageConfirmation, error) {
 	hasNewHead := false
-	confirmation, err := tablet.View(ctx, leader, func(reader tablet.Reader) (controller.LineageConfirmation, error) {
+	confirmation, err := tablet.View(ctx, leader, func(reader tablet.Reader) (fencing.LineageConfirmation, error) {
 		rootLineage, err := service.readRootLineage(reader)
 		if err != nil {
-			return controller.LineageConfirmation{}, err
+			return fencing.LineageConfirmation{}, err
 		}
 		loaded, err := service.loadSnapshot(reader)
 		if err != nil {
-			return controller.LineageConfirmation{}, err
+			return fencing.LineageConfirmation{}, err
 		}
 		heads, err := acceptClaims(reader, rootLineage.RestoreEpoch, claims, func([]byte, storage.Lineage, int64) { hasNewHead = true })
-		return controller.LineageConfirmation{RootLineage: rootLineage, Heads: heads, HasLostMoves: loaded.Restore.HasLostMoves}, err
+		return fencing.LineageConfirmation{RootLineage: rootLineage, Heads: heads, HasLostMoves: loaded.Restore.HasLostMoves}, err
 	})
 	if err != nil || !hasNewHead {
 		return confirmation, err
 	}
-	return tablet.Update(ctx, leader, tablet.RequestID{}, lineageLockKey, func(transaction *tablet.Transaction) (_ controller.LineageConfirmation, err error) {
+	return tablet.Update(ctx, leader, tablet.RequestID{}, lineageLockKey, func(transaction *tablet.Transaction) (_ fencing.LineageConfirmation, err error) {
 		root := &confirmation.RootLineage
 		if root.MovedBytes, _, err = movedBytesTable.Get(transaction, nil); err != nil {
 			return confirmation, err
@@ -82,7 +82,7 @@ func (service *Service) confirmLineages(
 
 // acceptClaims returns the head of each claim's tablet after the claims, and calls putHead for each change of a head.
 func acceptClaims(
-	reader tablet.Reader, restoreEpoch uint32, claims []controller.LineageClaim, putHead func(key []byte, head storage.Lineage, addedBytes int64),
+	reader tablet.Reader, restoreEpoch uint32, claims []fencing.LineageClaim, putHead func(key []byte, head storage.Lineage, addedBytes int64),
 ) (map[tablet.ID]storage.Lineage, error) {
 	heads := map[tablet.ID]storage.Lineage{}
 	for _, claim := range claims {

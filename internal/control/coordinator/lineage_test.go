@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/cluster"
-	"restripe/internal/control/controller"
+	"restripe/internal/control/fencing"
 	"restripe/internal/metadata"
 	"restripe/internal/storage"
 	"restripe/internal/tablet"
@@ -21,10 +21,10 @@ func TestRootAcceptsOnlyLineagesThatExtendTheAcceptedOne(t *testing.T) {
 			return nil
 		}))
 	}
-	newClaim := func(id tablet.ID, restoreEpoch uint32, tokens ...uint64) controller.LineageClaim {
-		return controller.LineageClaim{Tablet: id, Lineage: storage.Lineage{RestoreEpoch: restoreEpoch, Tokens: tokens}}
+	newClaim := func(id tablet.ID, restoreEpoch uint32, tokens ...uint64) fencing.LineageClaim {
+		return fencing.LineageClaim{Tablet: id, Lineage: storage.Lineage{RestoreEpoch: restoreEpoch, Tokens: tokens}}
 	}
-	listVerdicts := func(claims ...controller.LineageClaim) (areAccepted []bool) {
+	listVerdicts := func(claims ...fencing.LineageClaim) (areAccepted []bool) {
 		confirmation, err := service.confirmLineages(t.Context(), leader, tablet.RequestID{}, claims)
 		require.NoError(t, err)
 		for _, claim := range claims {

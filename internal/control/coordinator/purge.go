@@ -9,7 +9,7 @@ import (
 	"restripe/internal/base/clock"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
-	"restripe/internal/control/controller"
+	"restripe/internal/control/reporting"
 	"restripe/internal/metadata"
 	"restripe/internal/tablet/table"
 )
@@ -48,7 +48,7 @@ func (c *coordinator) purgeReplacedNodes(ctx context.Context, clusterMap *cluste
 	if err != nil || len(nodes) == 0 {
 		return err
 	}
-	usage, err := controller.CollectNodeUsage(ctx, c.cluster, clusterMap)
+	usage, err := reporting.CollectNodeUsage(ctx, c.cluster, clusterMap)
 	if nodes = slices.DeleteFunc(nodes, func(node cluster.Node) bool { return usage.Nodes[node.ID].ShardCount > 0 }); err != nil || len(nodes) == 0 {
 		return errors.Join(err, clock.Sleep(ctx, time.Duration(len(clusterMap.Nodes))*purgeIntervalPerNode))
 	}

@@ -7,7 +7,8 @@ import (
 
 	"restripe/internal/base/clock"
 	"restripe/internal/cluster"
-	"restripe/internal/control/controller"
+	"restripe/internal/control/converter"
+	"restripe/internal/control/reporting"
 	"restripe/internal/metadata"
 	"restripe/internal/tablet"
 )
@@ -30,7 +31,7 @@ type RebalanceProgress struct {
 	// StartedAt identifies the rebalance.
 	StartedAt time.Time
 	// Backlog holds the volumes that are moving, and those that the pass has planned. A pass stops at its limit of moves.
-	Backlog controller.Backlog
+	Backlog reporting.Backlog
 	// ObservedAt is the end of the pass.
 	ObservedAt time.Time
 }
@@ -63,13 +64,13 @@ func (c *coordinator) advanceRebalance(ctx context.Context, clusterMap *cluster.
 		return nil
 	}
 	defer func() { _ = clock.Sleep(ctx, rebalanceIdleFactor*min(time.Since(startedAt), probeTimeout)) }()
-	usage, err := controller.CollectNodeUsage(ctx, c.cluster, clusterMap)
+	usage, err := reporting.CollectNodeUsage(ctx, c.cluster, clusterMap)
 	if err != nil {
 		return err
 	}
 	backlog := usage.Moves
 	if maxBeginCount := max(minMoveLimit, len(clusterMap.Nodes)) - backlog.VolumeCount; maxBeginCount > 0 {
-		plan, err := controller.RunRebalancePass(ctx, c.cluster, clusterMap, rebalance.Cohorts, usage, maxBeginCount)
+		plan, err := converter.RunRebalancePass(ctx, c.cluster, clusterMap, rebalance.Cohorts, usage, maxBeginCount)
 		if err != nil {
 			return err
 		}

@@ -10,7 +10,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"restripe/internal/cluster"
-	"restripe/internal/control/controller"
+	"restripe/internal/control/fencing"
 	"restripe/internal/storage"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/table"
@@ -21,7 +21,7 @@ import (
 // before that node frees an old copy. A group that has a lower count than its witness has regressed, and all shard files are then quarantined.
 
 // reportRegression lowers the accepted count of the claim's tablet, so that the same loss is reported once.
-func reportRegression(editor mapEditor, claim controller.LineageClaim) error {
+func reportRegression(editor mapEditor, claim fencing.LineageClaim) error {
 	key := table.AppendInteger(nil, claim.Tablet)
 	head, _, err := acceptedLineageTable.Get(editor.transaction, key)
 	if err != nil || head.RestoreEpoch != uint32(editor.Restore.Epoch) || !claim.Lineage.HasLostMoves(head) {

@@ -14,7 +14,8 @@ import (
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/reconfig"
 	"restripe/internal/config"
-	"restripe/internal/control/controller"
+	"restripe/internal/control/replicaset"
+	"restripe/internal/control/reporting"
 	"restripe/internal/metadata"
 	"restripe/internal/tablet"
 )
@@ -61,7 +62,7 @@ type Report struct {
 	// RestartedNodes have answered with a new epoch that the map does not have yet.
 	RestartedNodes []topology.NodeID
 	// Summary lacks the volumes of StaleTablets. Totals has their last known figures, and the current ones of the others.
-	Summary controller.Summary
+	Summary reporting.Summary
 	Totals  Totals
 	// StaleTablets are in the order of their IDs.
 	StaleTablets []StaleTablet
@@ -69,7 +70,7 @@ type Report struct {
 	// An entry for the root means that storage nodes refuse its lineage.
 	TabletFailures map[tablet.ID]string
 	// Memberships are in the order of the tablet IDs, and lack the tablets that are unanswered or not ready.
-	Memberships []controller.Membership
+	Memberships []replicaset.Membership
 	// SweepFailures holds the error of each node whose latest sweep has failed.
 	SweepFailures map[topology.NodeID]string
 	// ClockSkews holds how far each wall clock is ahead of the cluster time, unless the difference is within clock.MaxSkew.
@@ -211,13 +212,13 @@ func (c *coordinator) collectTabletReports(
 	ctx context.Context, clusterMap *cluster.Map, mode collectionMode,
 ) (Report, error) {
 	report := Report{MapVersion: clusterMap.Version, TabletFailures: map[tablet.ID]string{}}
-	root, err := controller.NewMembership(c.leader)
+	root, err := replicaset.NewMembership(c.leader)
 	if err != nil {
 		return report, err
 	}
 	ids := clusterMap.ListObjectTablets()
-	tabletReports, failures := make([]controller.TabletReport, len(ids)), make([]error, len(ids))
-	request := controller.TabletReportRequest{
+	tabletReports, failures := make([]reporting.TabletReport, len(ids)), make([]error, len(ids))
+	request := reporting.TabletReportRequest{
 		MapVersion: clusterMap.Version, UsesPublishedSummary: mode.usesPublishedSummaries, MaxPassWait: maxPassWait,
 	}
 	// The router finds the members of a new tablet in the cached map.
@@ -236,10 +237,10 @@ func (c *coordinator) collectTabletReports(
 	if err := calls.Wait(); err != nil {
 		return report, err
 	}
-	report.Memberships = []controller.Membership{root}
+	report.Memberships = []replicaset.Membership{root}
 	report.Totals = Totals{LogicalBytesByProfile: map[string]int64{}, LogicalBytesByFaultTolerance: map[int]int64{}}
 	report.Totals.MetadataBytes = root.MetadataBytes
-	var currentReports []controller.TabletReport
+	var currentReports []reporting.TabletReport
 	for index, tabletReport := range tabletReports {
 		failure := failures[index]
 		isUnavailable := errors.Is(failure, errkind.Unavailable) && !errors.Is(failure, context.DeadlineExceeded)
@@ -257,7 +258,7 @@ func (c *coordinator) collectTabletReports(
 			return report, err
 		}
 	}
-	report.Summary = controller.SumReports(currentReports)
+	report.Summary = reporting.SumReports(currentReports)
 	report.SweepFailures, report.ClockSkews = c.sweeper.listFailures(clusterMap), c.listClockSkews(clusterMap)
 	report.CertificateFailures, report.Disks = c.listCertificateFailures(clusterMap), c.listDiskReports(clusterMap)
 	report.MasterKeyFailures = c.listMasterKeyFailures(clusterMap)
@@ -266,9 +267,9 @@ func (c *coordinator) collectTabletReports(
 
 // fetchTabletReport records the totals of each answer at once, because another tablet may delay its caller.
 func (c *coordinator) fetchTabletReport(
-	ctx context.Context, id tablet.ID, request controller.TabletReportRequest,
-) (controller.TabletReport, error) {
-	report, err := controller.GetTabletReport.Call(ctx, c.cluster.Router, id, request)
+	ctx context.Context, id tablet.ID, request reporting.TabletReportRequest,
+) (reporting.TabletReport, error) {
+	report, err := reporting.GetTabletReport.Call(ctx, c.cluster.Router, id, request)
 	if err == nil && !report.IsSummaryMissing && c.leader.GetClock().HasTime() {
 		observedAt := c.leader.GetClock().GetTime().Add(-report.SummaryAge)
 		c.totals.recordTotals(id, observedTotals{newTotals(report), observedAt})
@@ -302,7 +303,7 @@ func (c *coordinator) previewWave(ctx context.Context, request cluster.WaveReque
 	}
 	// A closed window would conceal the moves and obstacles of the wave.
 	preview.IsWindowClosed = false
-	summary, err := controller.CollectSummaries(ctx, c.cluster, clusterMap, &preview)
+	summary, err := reporting.CollectSummaries(ctx, c.cluster, clusterMap, &preview)
 	return WaveProgress{
 		Window: preview.Settings.ConversionWindow, Wave: preview.Wave, Remaining: summary.Remaining, Backlog: summary.Conversion, ForcedMoveBytes: summary.ForcedMoveBytes,
 		Measured:        ClassTraffic{Scrub: metadata.Traffic{DiskReadBytes: summary.ForcedScrubBytes}},

@@ -12,7 +12,7 @@ import (
 
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
-	"restripe/internal/control/controller"
+	"restripe/internal/control/sweeper"
 	"restripe/internal/metadata"
 	"restripe/internal/rpc"
 	"restripe/internal/storage"
@@ -49,7 +49,7 @@ const ListAbandonedSweeps tablet.Method[metadata.Empty, map[string]string] = "co
 // HasKeptCopies reports whether a node that is up has a copy of another node's shard, which only its sweeps punch.
 const HasKeptCopies tablet.Method[metadata.Empty, bool] = "coordinator.HasKeptCopies"
 
-const sweepMethod rpc.Method[controller.SweepRequest, controller.SweepResults] = "coordinator.Sweep"
+const sweepMethod rpc.Method[sweeper.SweepRequest, sweeper.SweepResults] = "coordinator.Sweep"
 
 // sweepRecord says when a node was last searched for shard files that no record lists.
 type sweepRecord struct {
@@ -72,7 +72,7 @@ func (record sweepRecord) coversEpochs(clusterMap *cluster.Map, node cluster.Nod
 
 // sweepFailure describes the failures since a node's last complete sweep. attempt is the latest.
 type sweepFailure struct {
-	controller.FailureStreak
+	sweeper.FailureStreak
 	attempt sweepRecord
 	message string
 	// retryCount counts the sweeps that have been requested since the first failure.
@@ -88,8 +88,8 @@ func (failure sweepFailure) isAbandoned(clusterMap *cluster.Map, node cluster.No
 	return failure.IsPersistent() && isRotationOver && failure.attempt.coversEpochs(clusterMap, node)
 }
 
-// sweeper has each node swept once per node generation, collection epoch, root lineage and sweepInterval.
-type sweeper struct {
+// sweepScheduler has each node swept once per node generation, collection epoch, root lineage and sweepInterval.
+type sweepScheduler struct {
 	// No node was due at idleAt under idleVersion. Both belong to sweepNodes.
 	idleVersion uint64
 	idleAt      time.Time
@@ -101,7 +101,7 @@ type sweeper struct {
 }
 
 // countPendingSweeps ignores the nodes whose sweeps fail persistently, just as it ignores those that are down.
-func (s *sweeper) countPendingSweeps(clusterMap *cluster.Map) (nodeCount int) {
+func (s *sweepScheduler) countPendingSweeps(clusterMap *cluster.Map) (nodeCount int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for id, node := range clusterMap.Nodes {
@@ -113,11 +113,11 @@ func (s *sweeper) countPendingSweeps(clusterMap *cluster.Map) (nodeCount int) {
 }
 
 // needsSweep requires s.mutex.
-func (s *sweeper) needsSweep(clusterMap *cluster.Map, node cluster.Node) bool {
+func (s *sweepScheduler) needsSweep(clusterMap *cluster.Map, node cluster.Node) bool {
 	return node.IsUpStorage() && !s.records[node.ID].coversEpochs(clusterMap, node)
 }
 
-func (s *sweeper) listAbandonedSweeps(clusterMap *cluster.Map) map[string]string {
+func (s *sweepScheduler) listAbandonedSweeps(clusterMap *cluster.Map) map[string]string {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	messages := map[string]string{}
@@ -129,7 +129,7 @@ func (s *sweeper) listAbandonedSweeps(clusterMap *cluster.Map) map[string]string
 	return messages
 }
 
-func (s *sweeper) listDueNodes(clusterMap *cluster.Map, rootLineage storage.Lineage, now time.Time) []cluster.Node {
+func (s *sweepScheduler) listDueNodes(clusterMap *cluster.Map, rootLineage storage.Lineage, now time.Time) []cluster.Node {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return clusterMap.ListNodes(func(node cluster.Node) bool {
@@ -140,7 +140,7 @@ func (s *sweeper) listDueNodes(clusterMap *cluster.Map, rootLineage storage.Line
 	})
 }
 
-func (s *sweeper) listFailures(clusterMap *cluster.Map) map[topology.NodeID]string {
+func (s *sweepScheduler) listFailures(clusterMap *cluster.Map) map[topology.NodeID]string {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	messages := map[topology.NodeID]string{}
@@ -152,7 +152,7 @@ func (s *sweeper) listFailures(clusterMap *cluster.Map) map[topology.NodeID]stri
 	return messages
 }
 
-func (s *sweeper) loadRecords(ctx context.Context, leader *tablet.Leader) error {
+func (s *sweepScheduler) loadRecords(ctx context.Context, leader *tablet.Leader) error {
 	records, err := tablet.View(ctx, leader, func(reader tablet.Reader) (map[topology.NodeID]sweepRecord, error) {
 		records := map[topology.NodeID]sweepRecord{}
 		return records, sweepTable.Scan(reader, table.Span{}, func(row table.Row[sweepRecord]) (bool, error) {
@@ -166,7 +166,7 @@ func (s *sweeper) loadRecords(ctx context.Context, leader *tablet.Leader) error 
 	return err
 }
 
-func (s *sweeper) addResult(id topology.NodeID, attempt sweepRecord, result controller.SweepResult) {
+func (s *sweepScheduler) addResult(id topology.NodeID, attempt sweepRecord, result sweeper.SweepResult) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if result.Failure == "" {
@@ -182,7 +182,7 @@ func (s *sweeper) addResult(id topology.NodeID, attempt sweepRecord, result cont
 
 // selectServer returns primary unless the last sweep of node has failed. Its link to the node may be broken, so the retries
 // rotate over others, and then return to primary.
-func (s *sweeper) selectServer(node topology.NodeID, primary topology.Peer, others []topology.Peer) topology.Peer {
+func (s *sweepScheduler) selectServer(node topology.NodeID, primary topology.Peer, others []topology.Peer) topology.Peer {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	failure, hasFailed := s.failures[node]
@@ -293,8 +293,8 @@ func (c *coordinator) sweepNodes(ctx context.Context, clusterMap *cluster.Map) e
 // requestSweep has server sweep nodes. The zero peer stands for the coordinator.
 func (c *coordinator) requestSweep(
 	ctx context.Context, clusterMap *cluster.Map, rootLineage storage.Lineage, server topology.Peer, nodes []cluster.Node,
-) (controller.SweepResults, error) {
-	request := controller.SweepRequest{MapVersion: clusterMap.Version, RootLineage: rootLineage}
+) (sweeper.SweepResults, error) {
+	request := sweeper.SweepRequest{MapVersion: clusterMap.Version, RootLineage: rootLineage}
 	for _, node := range nodes {
 		request.Nodes = append(request.Nodes, node.GetPeer())
 	}
@@ -303,7 +303,7 @@ func (c *coordinator) requestSweep(
 		return node.State == cluster.NodeUp || node.IsExcluded() && clusterMap.Nodes[server.ID].IsExcluded()
 	})
 	defer unbind()
-	ctx, cancel := context.WithTimeout(ctx, controller.MaxSweepDuration)
+	ctx, cancel := context.WithTimeout(ctx, sweeper.MaxSweepDuration)
 	defer cancel()
 	return callDelegate(ctx, c.Service, server, sweepMethod, c.runSweep, request)
 }
@@ -337,6 +337,6 @@ func (c *coordinator) sweepBatch(ctx context.Context, clusterMap *cluster.Map, r
 	}))
 }
 
-func (service *Service) runSweep(ctx context.Context, request controller.SweepRequest) (controller.SweepResults, error) {
-	return controller.SweepNodes(ctx, service.cluster, request)
+func (service *Service) runSweep(ctx context.Context, request sweeper.SweepRequest) (sweeper.SweepResults, error) {
+	return sweeper.SweepNodes(ctx, service.cluster, request)
 }

@@ -11,7 +11,7 @@ import (
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/mapclient"
 	"restripe/internal/config"
-	"restripe/internal/control/controller"
+	"restripe/internal/control/sweeper"
 	"restripe/internal/rpc/rpctest"
 	"restripe/internal/tablet/tablettest"
 )
@@ -42,7 +42,7 @@ func simulateSweeps(t *testing.T, serverCount, workingServer int, attemptDuratio
 		for id := 1; id < serverCount; id++ {
 			others = append(others, topology.Peer{ID: topology.NodeID(id)})
 		}
-		s, startedAt := sweeper{records: map[topology.NodeID]sweepRecord{}, failures: map[topology.NodeID]sweepFailure{}}, time.Now()
+		s, startedAt := sweepScheduler{records: map[topology.NodeID]sweepRecord{}, failures: map[topology.NodeID]sweepFailure{}}, time.Now()
 		for {
 			server := s.selectServer(node.ID, topology.Peer{}, others)
 			// A poll can arrive while the attempt runs.
@@ -50,7 +50,7 @@ func simulateSweeps(t *testing.T, serverCount, workingServer int, attemptDuratio
 				break
 			}
 			require.Less(t, time.Since(startedAt), time.Hour)
-			attempt, result := sweepRecord{StartedAt: time.Now(), NodeGeneration: node.GetGeneration(), CollectionEpoch: 1}, controller.SweepResult{}
+			attempt, result := sweepRecord{StartedAt: time.Now(), NodeGeneration: node.GetGeneration(), CollectionEpoch: 1}, sweeper.SweepResult{}
 			if int(server.ID) != workingServer {
 				time.Sleep(attemptDuration)
 				result.Failure = "injected failure"

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"restripe/internal/control/controller"
+	"restripe/internal/control/reporting"
 	"restripe/internal/metadata"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/table"
@@ -44,11 +44,11 @@ type Totals struct {
 	CompactedBytes               int64            `cbor:"17,keyasint,omitempty"`
 	LostRowVolumeCount           int              `cbor:"18,keyasint,omitempty"`
 
-	RackLoss controller.RackLossTotals `cbor:"240,keyasint,omitzero"`
+	RackLoss reporting.RackLossTotals `cbor:"240,keyasint,omitzero"`
 }
 
 // newTotals shares the maps of report.
-func newTotals(report controller.TabletReport) Totals {
+func newTotals(report reporting.TabletReport) Totals {
 	summary := report.Summary
 	return Totals{
 		VolumeCount:                  summary.VolumeCount,

@@ -11,7 +11,7 @@ import (
 	"restripe/internal/base/timewindow"
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/reconfig"
-	"restripe/internal/control/controller"
+	"restripe/internal/control/reporting"
 	"restripe/internal/metadata"
 	"restripe/internal/tablet"
 )
@@ -52,13 +52,13 @@ type WaveProgress struct {
 	Wave      cluster.Wave              `cbor:"1,keyasint"`
 	Converted metadata.ConversionTotals `cbor:"2,keyasint"`
 	Remaining metadata.ConversionTotals `cbor:"3,keyasint"`
-	Backlog   controller.Backlog        `cbor:"4,keyasint"`
+	Backlog   reporting.Backlog         `cbor:"4,keyasint"`
 	Measured  ClassTraffic              `cbor:"5,keyasint"`
 	// EndedAt is zero while the wave is active.
 	EndedAt  time.Time `cbor:"6,keyasint,omitzero"`
 	NodeLoad NodeLoad  `cbor:"7,keyasint"`
 	// CohortBacklogs holds the part of Backlog that has a shard in each cohort. Records format 2 has a field with the key 8.
-	CohortBacklogs map[string]controller.Backlog `cbor:"11,keyasint,omitempty"`
+	CohortBacklogs map[string]reporting.Backlog `cbor:"11,keyasint,omitempty"`
 	// FinishedCohorts holds the cohorts that have finished while others kept the wave active. It only grows until
 	// a request joins the wave.
 	FinishedCohorts []string `cbor:"9,keyasint,omitempty"`
@@ -67,7 +67,7 @@ type WaveProgress struct {
 	// ForcedMoveBytes is 0 except in a preview.
 	ForcedMoveBytes int64 `cbor:"20,keyasint,omitempty"`
 	// Shortfalls is empty except in a preview.
-	Shortfalls []controller.SpaceShortfall `cbor:"21,keyasint,omitempty"`
+	Shortfalls []reporting.SpaceShortfall `cbor:"21,keyasint,omitempty"`
 	// Window and IsWindowClosed are taken from the map and not stored. They are zero once the wave has ended.
 	Window         timewindow.Window `cbor:"240,keyasint,omitzero"`
 	IsWindowClosed bool              `cbor:"241,keyasint,omitempty"`
@@ -155,7 +155,7 @@ type wavePass struct {
 }
 
 // advancePass reports whether the wave has no volume left to wait for. A request that joins it restarts the passes.
-func (pass *wavePass) advancePass(wave cluster.Wave, summary controller.Summary, now time.Time) (isComplete bool) {
+func (pass *wavePass) advancePass(wave cluster.Wave, summary reporting.Summary, now time.Time) (isComplete bool) {
 	if pass.waveID != wave.ID || pass.joinCount != wave.JoinCount {
 		*pass = wavePass{waveID: wave.ID, joinCount: wave.JoinCount}
 	}
@@ -178,7 +178,7 @@ func (c *coordinator) trackWave(ctx context.Context, clusterMap *cluster.Map) er
 	if _, err := c.cluster.SyncMapToVersion(summaryCtx, clusterMap.Version); err != nil {
 		return err
 	}
-	summary, err := controller.CollectSummaries(summaryCtx, c.cluster, clusterMap, nil)
+	summary, err := reporting.CollectSummaries(summaryCtx, c.cluster, clusterMap, nil)
 	if err != nil {
 		return err
 	}
@@ -210,11 +210,11 @@ func (c *coordinator) trackWave(ctx context.Context, clusterMap *cluster.Map) er
 
 // advanceCohortPasses returns the backlog of each cohort of the wave, and the unpaused cohorts that have no volume left to
 // wait for. A tablet may have answered under a later map than clusterMap, so the backlogs must not depend on the pause.
-func (c *coordinator) advanceCohortPasses(clusterMap *cluster.Map, summary controller.Summary, now time.Time) (backlogs map[string]controller.Backlog, finished []string) {
-	backlogs, passes := map[string]controller.Backlog{}, map[string]wavePass{}
+func (c *coordinator) advanceCohortPasses(clusterMap *cluster.Map, summary reporting.Summary, now time.Time) (backlogs map[string]reporting.Backlog, finished []string) {
+	backlogs, passes := map[string]reporting.Backlog{}, map[string]wavePass{}
 	for cohort := range clusterMap.Wave.Targets {
 		part, pass := summary.ConversionByCohort[cohort], c.cohortPasses[cohort]
-		isComplete := pass.advancePass(clusterMap.Wave, controller.Summary{Conversion: part.Backlog, OldestUnconverted: part.OldestCreatedAt}, now)
+		isComplete := pass.advancePass(clusterMap.Wave, reporting.Summary{Conversion: part.Backlog, OldestUnconverted: part.OldestCreatedAt}, now)
 		if isComplete && !clusterMap.IsCohortPaused(cohort) {
 			finished = append(finished, cohort)
 		}

@@ -7,14 +7,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/cluster"
-	"restripe/internal/control/controller"
+	"restripe/internal/control/reporting"
 )
 
 func TestWaveEndsAfterItsCatchUpPasses(t *testing.T) {
 	var pass wavePass
 	wave := cluster.Wave{ID: 1}
 	advancePass := func(oldestUnconverted time.Time, nowSecond int64) bool {
-		summary := controller.Summary{Conversion: controller.Backlog{VolumeCount: 1}, OldestUnconverted: oldestUnconverted}
+		summary := reporting.Summary{Conversion: reporting.Backlog{VolumeCount: 1}, OldestUnconverted: oldestUnconverted}
 		return pass.advancePass(wave, summary, time.Unix(nowSecond, 0))
 	}
 	require.False(t, advancePass(time.Time{}, 5), "a volume precedes the wave")
@@ -26,5 +26,5 @@ func TestWaveEndsAfterItsCatchUpPasses(t *testing.T) {
 	require.False(t, advancePass(time.Time{}, 35), "a volume that precedes the wave is always awaited")
 	wave.JoinCount++
 	require.False(t, advancePass(time.Unix(21, 0), 40), "a new request covers the volumes that precede it")
-	require.True(t, pass.advancePass(wave, controller.Summary{}, time.Unix(45, 0)))
+	require.True(t, pass.advancePass(wave, reporting.Summary{}, time.Unix(45, 0)))
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/cluster"
-	"restripe/internal/control/controller"
+	"restripe/internal/control/reporting"
 	"restripe/internal/erasure"
 )
 
@@ -17,8 +17,8 @@ func TestCohortIsFinishedOnlyWithoutBacklog(t *testing.T) {
 		Wave:  cluster.Wave{ID: 1, State: cluster.WaveRunning, Targets: map[string]erasure.Profile{"c0": {}, "c1": {}, "c2": {}}},
 		Pause: cluster.Pause{Exceptions: []string{"c1"}},
 	}}
-	paused := controller.ConversionBacklog{Backlog: controller.Backlog{VolumeCount: 3, WaitReason: "the conversion is paused"}}
-	summary := controller.Summary{ConversionByCohort: map[string]controller.ConversionBacklog{"c0": paused, "c1": paused}}
+	paused := reporting.ConversionBacklog{Backlog: reporting.Backlog{VolumeCount: 3, WaitReason: "the conversion is paused"}}
+	summary := reporting.Summary{ConversionByCohort: map[string]reporting.ConversionBacklog{"c0": paused, "c1": paused}}
 	backlogs, finished := new(coordinator).advanceCohortPasses(clusterMap, summary, time.Now())
 	require.Equal(t, []string{"c2"}, finished)
 	require.Equal(t, paused.Backlog, backlogs["c0"])

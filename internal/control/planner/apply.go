@@ -215,3 +215,16 @@ func ApplyScrub(volume *metadata.Volume, environment Environment, findings Findi
 func ListDroppedShards(volume, next *metadata.Volume) []metadata.Shard {
 	return filterShards(volume.ListAllShards(), func(entry metadata.Shard) bool { return next == nil || !next.HasShard(entry.Number) })
 }
+
+// CountDamagedShards accepts nil, which is the record of a deleted volume.
+func CountDamagedShards(volume *metadata.Volume) (damagedCount int) {
+	if volume == nil {
+		return 0
+	}
+	for _, entry := range volume.ListAllShards() {
+		if entry.Damage != metadata.Intact {
+			damagedCount++
+		}
+	}
+	return damagedCount
+}

@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/base/clock"
-	"restripe/internal/control/controller"
+	"restripe/internal/control/replicaset"
 	"restripe/internal/gateway/object"
 	"restripe/internal/metadata"
 	"restripe/internal/server"
@@ -57,7 +57,7 @@ func (g *gateway) abandonRequests(id tablet.ID, address metadata.ObjectAddress) 
 
 // replaceLeader gives the node that leads a tablet an empty disk, and waits until its shards of volumeID have been rebuilt.
 func (c *testCluster) replaceLeader(g *gateway, id tablet.ID, volumeID shard.VolumeID) {
-	membership, err := callTablet(g, controller.GetMembership, id, metadata.Empty{})
+	membership, err := callTablet(g, replicaset.GetMembership, id, metadata.Empty{})
 	require.NoError(g.t, err)
 	isOnLeader := func() bool {
 		volume, err := callTablet(g, metadata.GetVolume, id, volumeID)

@@ -9,7 +9,7 @@ import (
 
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster/mapclient"
-	"restripe/internal/control/controller"
+	"restripe/internal/control/volumeapi"
 	"restripe/internal/metadata"
 	"restripe/internal/shard"
 	"restripe/internal/tablet"
@@ -46,7 +46,7 @@ type reservationKey struct {
 }
 
 type heldReservation struct {
-	controller.Reservation
+	volumeapi.Reservation
 	receivedAt time.Time
 }
 
@@ -78,9 +78,9 @@ func (pool *reservationPool) takeBlocks(ctx context.Context, key reservationKey,
 	if isShareable {
 		defer pool.startCall(key)()
 	}
-	request := controller.ReservationRequest{BlockCount: reservedCount, Avoided: avoided, Kind: key.volumeKind}
+	request := volumeapi.ReservationRequest{BlockCount: reservedCount, Avoided: avoided, Kind: key.volumeKind}
 	request.UsedBlockCount = pool.takeUsedBlockCount(key) + blockCount
-	reservation, err := controller.ReserveBlocks.Call(ctx, pool.cluster.Router, key.tabletID, request)
+	reservation, err := volumeapi.ReserveBlocks.Call(ctx, pool.cluster.Router, key.tabletID, request)
 	if err != nil {
 		return nil, shard.Range{}, err
 	}
@@ -158,7 +158,7 @@ func (pool *reservationPool) takeUnusedBlocks(key reservationKey, blockCount int
 	return &reservation.Volume, consumeBlocks(&reservation.Reservation, blockCount)
 }
 
-func consumeBlocks(reservation *controller.Reservation, blockCount int64) shard.Range {
+func consumeBlocks(reservation *volumeapi.Reservation, blockCount int64) shard.Range {
 	blocks := shard.Range{Start: reservation.Blocks.Start, Count: blockCount}
 	reservation.Blocks = shard.Range{Start: blocks.GetEnd(), Count: reservation.Blocks.Count - blockCount}
 	return blocks

@@ -6,7 +6,7 @@ import (
 
 	"restripe/internal/base/budget"
 	"restripe/internal/base/errkind"
-	"restripe/internal/control/controller"
+	"restripe/internal/control/volumeapi"
 	"restripe/internal/metadata"
 	"restripe/internal/shard"
 	"restripe/internal/tablet"
@@ -98,6 +98,6 @@ func (store *Store) reportDamage(ctx context.Context, id tablet.ID, extent metad
 		defer store.reportedShards.Delete(corrupt)
 		ctx, cancel := newCleanupContext(ctx)
 		defer cancel()
-		_, _ = callTablet(ctx, store, controller.ReportDamage, id, controller.DamageReport{Extent: extent, ShardNumber: corrupt.Number})
+		_, _ = callTablet(ctx, store, volumeapi.ReportDamage, id, volumeapi.DamageReport{Extent: extent, ShardNumber: corrupt.Number})
 	}()
 }

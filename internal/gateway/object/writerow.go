@@ -14,7 +14,7 @@ import (
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/qos"
 	"restripe/internal/base/topology"
-	"restripe/internal/control/controller"
+	"restripe/internal/control/volumeapi"
 	"restripe/internal/metadata"
 	"restripe/internal/rpc"
 	"restripe/internal/rpc/health"
@@ -82,7 +82,7 @@ func (store *Store) writeRow(
 			needsReport = errors.Is(err, shard.ErrReused)
 		}
 		if needsReport {
-			if _, err := callTablet(ctx, store, controller.ReportReuse, id, volume.ID); err != nil {
+			if _, err := callTablet(ctx, store, volumeapi.ReportReuse, id, volume.ID); err != nil {
 				return err
 			}
 		}

@@ -1,0 +1,97 @@
+package converter
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/base/topology"
+	"restripe/internal/cluster"
+	"restripe/internal/config"
+	"restripe/internal/control/controltest"
+	"restripe/internal/control/planner"
+)
+
+func TestFanOutIntervalFollowsTheAudits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pacer := newFanOutPacer()
+		measureWait := func() time.Duration {
+			startedAt := time.Now()
+			require.NoError(t, pacer.waitForTurn(t.Context(), 1))
+			return time.Since(startedAt)
+		}
+		for range 2 {
+			require.Zero(t, measureWait())
+			require.Equal(t, initialFanOutInterval, measureWait())
+			pacer.recordAudit(time.Minute)
+			require.Equal(t, maxFanOutInterval, measureWait())
+			pacer.recordAudit(2 * time.Millisecond)
+			require.Equal(t, 10*time.Millisecond, measureWait())
+			time.Sleep(time.Minute)
+		}
+	})
+}
+
+func TestTabletWithTheLongestBacklogHasShorterFanOutIntervals(t *testing.T) {
+	clusterMap := controltest.NewRackMap(12, 20, 20, 20, 20, 20)
+	for id, node := range clusterMap.Nodes {
+		if id <= 10 {
+			node.Roles = []config.Role{config.RoleMetadata}
+		} else {
+			node.Roles = []config.Role{config.RoleStorage}
+		}
+		clusterMap.Nodes[id] = node
+	}
+	for _, test := range []struct {
+		tabletCount      int
+		backlogFraction  float64
+		expectedInterval time.Duration
+	}{
+		{40, 0, maxFanOutInterval},
+		{40, 1.0 / 40, maxFanOutInterval},
+		{40, 0.3, maxFanOutInterval / 3},
+		{40, 1, maxFanOutInterval / maxFanOutSpeedup},
+		// The other servers lead nothing, so their steps are not part of the cluster's rate.
+		{1, 1, maxFanOutInterval},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			clusterMap.Settings.TabletCount = test.tabletCount
+			pacer, speedup := newFanOutPacer(), getFanOutSpeedup(clusterMap, test.backlogFraction)
+			require.NoError(t, pacer.waitForTurn(t.Context(), speedup))
+			pacer.recordAudit(time.Minute)
+			startedAt := time.Now()
+			require.NoError(t, pacer.waitForTurn(t.Context(), speedup))
+			require.Equal(t, test.expectedInterval, time.Since(startedAt), "%+v", test)
+		})
+	}
+}
+
+func TestRampDelaysOnlyTheBuildsThatReplaceNone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ramp, startedAt := newBuildRamp(4), time.Now()
+		for range maxVacancyCount + 1 + 10 {
+			require.NoError(t, ramp.waitForTurn(t.Context()))
+		}
+		require.Equal(t, time.Second, time.Since(startedAt))
+		for range 100 {
+			ramp.addVacancy()
+			require.NoError(t, ramp.waitForTurn(t.Context()))
+		}
+		require.Equal(t, time.Second, time.Since(startedAt))
+	})
+}
+
+func TestPacedStepFollowsTheLatestMap(t *testing.T) {
+	index := newTestView(3*controltest.RackCount, 1)
+	state, healthy := index.Entries[0].State, index.Environment
+	degraded := controltest.NewRackEnvironment(healthy, healthy.Map.Nodes[state.Shards[0].Node].Rack, cluster.NodeLost)
+	runner := &stepRunner{state: state, environment: degraded, step: planner.Decide(state, degraded)}
+	target, draining := runner.step.Next.Operation.Pending[0].Node, degraded
+	draining.Map = degraded.Map.PreviewNodes([]topology.NodeID{target}, cluster.NewDrainChange(false))
+
+	require.True(t, runner.refreshStep(draining))
+	require.NotEqual(t, target, runner.step.Next.Operation.Pending[0].Node)
+	require.False(t, runner.refreshStep(healthy), "the lost node has returned")
+}

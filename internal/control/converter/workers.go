@@ -1,0 +1,347 @@
+package converter
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"restripe/internal/base/qos"
+	"restripe/internal/base/topology"
+	"restripe/internal/cluster"
+	"restripe/internal/control/planner"
+	"restripe/internal/control/volumeindex"
+	"restripe/internal/control/workload"
+	"restripe/internal/metadata"
+	"restripe/internal/shard"
+)
+
+// workerTable holds the running workers of one tablet, and decides which volumes get one. It performs no I/O.
+type workerTable struct {
+	shares   *workload.Shares
+	backoffs *volumeindex.BackoffTable
+
+	mutex   sync.Mutex
+	running map[shard.VolumeID]*worker
+	// stoppedBuilds holds the volumes with an unfinished build whose jobs this leader has stopped, and has submitted
+	// none since.
+	stoppedBuilds map[shard.VolumeID]bool
+}
+
+func newWorkerTable(shares *workload.Shares, backoffs *volumeindex.BackoffTable) *workerTable {
+	return &workerTable{
+		shares: shares, backoffs: backoffs,
+		running: map[shard.VolumeID]*worker{}, stoppedBuilds: map[shard.VolumeID]bool{},
+	}
+}
+
+// beginStep records the step that a worker is about to run, which cancel interrupts. followsBegin is that of stepRunner.
+func (workers *workerTable) beginStep(
+	running *worker, state metadata.VolumeState, step planner.Step, decidedIn *cluster.Map, cancel context.CancelFunc,
+) (followsBegin bool) {
+	workers.mutex.Lock()
+	defer workers.mutex.Unlock()
+	followsBegin = running.step.Action == planner.Begin && running.state.ShardCount < state.ShardCount
+	running.cancelStep, running.state, running.step, running.decidedIn = cancel, state, step, decidedIn
+	return followsBegin
+}
+
+func (workers *workerTable) removeWorker(id shard.VolumeID) {
+	workers.mutex.Lock()
+	defer workers.mutex.Unlock()
+	delete(workers.running, id)
+}
+
+// cancelSteps interrupts the running steps of the volumes that have a shard for which isSelected holds.
+func (workers *workerTable) cancelSteps(isSelected func(metadata.Shard) bool) {
+	workers.mutex.Lock()
+	defer workers.mutex.Unlock()
+	for _, running := range workers.running {
+		if running.cancelStep != nil && running.state.ContainsShard(isSelected) {
+			running.cancelStep()
+		}
+	}
+}
+
+func (workers *workerTable) hasWorkers() bool {
+	workers.mutex.Lock()
+	defer workers.mutex.Unlock()
+	return len(workers.running) > 0
+}
+
+func (workers *workerTable) recordStoppedBuild(id shard.VolumeID) {
+	workers.mutex.Lock()
+	defer workers.mutex.Unlock()
+	workers.stoppedBuilds[id] = true
+}
+
+// workerPool is a set of workers with one limit. Steps that can hold a worker for long have pools of their own, so that
+// the seals, audits and retirements of a repair never wait for them.
+type workerPool struct {
+	class            qos.Class
+	isPunch, isPaced bool
+}
+
+// selectPool returns the zero pool for a short step, which any worker may run.
+func selectPool(step planner.Step, clusterMap *cluster.Map) workerPool {
+	return workerPool{class: step.Class, isPunch: step.Action == planner.Punch, isPaced: isPaced(step, clusterMap)}
+}
+
+// worker runs the steps of one volume, one at a time.
+type worker struct {
+	workerPool
+	startedAt time.Time
+	// isSalvaging means that the worker began to repair a volume that may have undecodable blocks. Finding those takes long.
+	isSalvaging bool
+	// cancelStep, if not nil, interrupts the step that is running, which was decided for state in decidedIn.
+	cancelStep context.CancelFunc
+	state      metadata.VolumeState
+	step       planner.Step
+	decidedIn  *cluster.Map
+}
+
+// interruptStaleSteps cancels the steps that may be waiting for a node that has gone down. A build follows the map itself
+// once it has its leases, and is cancelled only if its operation ends.
+func (workers *workerTable) interruptStaleSteps(environment planner.Environment) {
+	clusterMap := environment.Map
+	workers.mutex.Lock()
+	defer workers.mutex.Unlock()
+	for _, running := range workers.running {
+		if running.cancelStep == nil || running.decidedIn == clusterMap {
+			continue
+		}
+		hasNodeFailed := slices.ContainsFunc(running.state.ListAllShards(), func(entry metadata.Shard) bool {
+			return running.decidedIn.Nodes[entry.Node].GetShardState() == cluster.NodeUp && clusterMap.Nodes[entry.Node].GetShardState() != cluster.NodeUp
+		})
+		if hasNodeFailed && (running.step.Action != planner.Build || planner.Decide(running.state, environment).Action == planner.Abort) {
+			running.cancelStep()
+		}
+	}
+}
+
+// decideWorkerStep is planner.Decide for a volume that has a worker.
+func (workers *workerTable) decideWorkerStep(state metadata.VolumeState, environment planner.Environment) planner.Step {
+	step := planner.Decide(state, environment)
+	workers.mutex.Lock()
+	defer workers.mutex.Unlock()
+	if running := workers.running[state.ID]; running != nil && running.class == qos.ClassScrub || canStartScrub(workers.countPoolWorkersLocked(), environment.Map) {
+		return planner.PreferRequestedScrub(state, environment, step)
+	}
+	return step
+}
+
+func (workers *workerTable) countPoolWorkersLocked() map[workerPool]int {
+	workerCounts := map[workerPool]int{}
+	for _, running := range workers.running {
+		workerCounts[running.workerPool]++
+	}
+	return workerCounts
+}
+
+func canStartScrub(workerCounts map[workerPool]int, clusterMap *cluster.Map) bool {
+	return workerCounts[workerPool{class: qos.ClassRepair}] == 0 && workerCounts[workerPool{class: qos.ClassScrub}] < workload.GetEqualWorkerLimit(clusterMap, qos.ClassScrub)
+}
+
+// countWorkers returns the number of volumes on which class is working.
+func (workers *workerTable) countWorkers(class qos.Class) (workerCount int) {
+	workers.mutex.Lock()
+	defer workers.mutex.Unlock()
+	for _, running := range workers.running {
+		if running.class == class {
+			workerCount++
+		}
+	}
+	return workerCount
+}
+
+// CountConvertingVolumes returns, by cohort, the number of volumes with a conversion step in flight.
+func (workers *workerTable) countConvertingVolumes(view *volumeindex.View, clusterMap *cluster.Map) map[string]int {
+	workers.mutex.Lock()
+	defer workers.mutex.Unlock()
+	volumeCounts := map[string]int{}
+	for id, running := range workers.running {
+		entry := view.Entries[id]
+		if running.class != qos.ClassConversion || entry == nil {
+			continue
+		}
+		cohorts := map[string]bool{}
+		for _, node := range entry.State.ListSlotNodes() {
+			cohorts[clusterMap.Nodes[node].Cohort] = true
+		}
+		for cohort := range cohorts {
+			volumeCounts[cohort]++
+		}
+	}
+	return volumeCounts
+}
+
+// listRunnable returns the volumes that have a step to run, or may have jobs to stop: by class, the most endangered first, and then those
+// with an operation in progress, so that started work finishes first.
+func listRunnable(view *volumeindex.View) (runnable []*volumeindex.Entry) {
+	for _, entry := range view.Entries {
+		if entry.Step.Action != planner.Wait || hasUnfinishedBuild(&entry.State) {
+			runnable = append(runnable, entry)
+		}
+	}
+	getStartRank := func(entry *volumeindex.Entry) int {
+		if entry.State.Operation == nil && entry.State.Suspended == nil {
+			return 1
+		}
+		return 0
+	}
+	slices.SortFunc(runnable, func(a, b *volumeindex.Entry) int {
+		return cmp.Or(cmp.Compare(a.Step.Class, b.Step.Class), cmp.Compare(a.GetFaultTolerance(), b.GetFaultTolerance()),
+			cmp.Compare(getStartRank(a), getStartRank(b)), cmp.Compare(a.State.ID, b.State.ID))
+	})
+	return runnable
+}
+
+// addWorkers starts no move during a repair, and only overdue scrubs. Conversions yield to repair on the nodes instead.
+func (workers *workerTable) addWorkers(view *volumeindex.View, startWorker func(shard.VolumeID, *worker)) {
+	runnable, clusterMap := listRunnable(view), view.Environment.Map
+	workers.recordBacklogs(runnable, clusterMap)
+	workers.shares.SetDueRepairs(slices.ContainsFunc(runnable, (*volumeindex.Entry).IsRepairDue))
+	workers.mutex.Lock()
+	defer workers.mutex.Unlock()
+	workerCounts, salvagingCount := workers.countPoolWorkersLocked(), 0
+	for _, running := range workers.running {
+		if running.isSalvaging {
+			salvagingCount++
+		}
+	}
+	congestions := map[workerPool]congestion{}
+	for pool := range workerCounts {
+		congestions[pool] = workers.findCongestionLocked(pool, clusterMap)
+	}
+	for _, entry := range runnable {
+		step := entry.Step
+		if entry.AwaitsScrub() && canStartScrub(workerCounts, clusterMap) {
+			environment := view.Environment
+			environment.FailedActions = workers.backoffs.GetFailure(entry.State.ID).ListYieldingActions()
+			step = planner.PreferRequestedScrub(entry.State, environment, step)
+		}
+		step, pool := workers.selectStepLocked(&entry.State, step, clusterMap)
+		if step.Action == planner.Wait {
+			continue
+		}
+		id, class := entry.State.ID, step.Class
+		canScrubWait := class == qos.ClassScrub && !planner.IsScrubOverdue(&entry.State.Volume, view.Environment)
+		yieldsToRepair := canScrubWait && workerCounts[workerPool{class: qos.ClassRepair}] > 0 || workers.mustYield(step)
+		workerLimit := congestions[pool].extendLimit(workers.shares.GetClassLimit(clusterMap, class), &entry.State.Volume)
+		if workerCounts[pool] >= workerLimit || yieldsToRepair || workers.running[id] != nil || !workers.backoffs.IsDue(id, clusterMap, class) {
+			continue
+		}
+		started := &worker{workerPool: pool, startedAt: time.Now()}
+		started.isSalvaging = pool == workerPool{class: qos.ClassRepair} && (entry.GetFaultTolerance() < 0 || step.Action == planner.Decode)
+		if started.isSalvaging {
+			// Half of the workers remain for the volumes that a repair is certain to save.
+			salvagingCount++
+			if salvagingCount > workers.shares.GetClassLimit(clusterMap, class)/2 {
+				continue
+			}
+		}
+		workers.running[id], entry.HasTriedRepair = started, entry.HasTriedRepair || class == qos.ClassRepair
+		workerCounts[pool]++
+		startWorker(id, started)
+	}
+}
+
+func (workers *workerTable) recordBacklogs(runnable []*volumeindex.Entry, clusterMap *cluster.Map) {
+	var counts workload.Backlogs
+	for _, entry := range runnable {
+		if entry.Step.Action != planner.Wait {
+			counts[entry.Step.Class]++
+		}
+	}
+	for kind := range workload.MoveWork {
+		workers.shares.SetBacklog(clusterMap, kind, counts[kind])
+	}
+}
+
+func (workers *workerTable) mustYield(step planner.Step) bool {
+	return step.IsMove && workers.shares.HasDueRepairs()
+}
+
+// mayHaveJobsLocked is true unless this leader knows that no job of the volume is running.
+func (workers *workerTable) mayHaveJobsLocked(state *metadata.VolumeState) bool {
+	return hasUnfinishedBuild(state) && !workers.stoppedBuilds[state.ID]
+}
+
+// selectStepLocked returns step, or the collection that has to precede it, and its pool. A collection waits for no build's worker.
+func (workers *workerTable) selectStepLocked(state *metadata.VolumeState, step planner.Step, clusterMap *cluster.Map) (planner.Step, workerPool) {
+	if workers.mayHaveJobsLocked(state) && requiresStoppedJobs(state, step) {
+		class := state.Operation.Class
+		return planner.Step{Action: planner.Build, Class: class}, workerPool{class: class, isPunch: true}
+	}
+	return step, selectPool(step, clusterMap)
+}
+
+// decideStep returns the next step of a worker, its pool, and whether jobs may be running meanwhile.
+func (workers *workerTable) decideStep(state *metadata.VolumeState, environment planner.Environment) (step planner.Step, pool workerPool, mayHaveJobs bool) {
+	step = workers.decideWorkerStep(*state, environment)
+	workers.mutex.Lock()
+	defer workers.mutex.Unlock()
+	step, pool = workers.selectStepLocked(state, step, environment.Map)
+	mayHaveJobs = workers.mayHaveJobsLocked(state)
+	if !hasUnfinishedBuild(state) || step.Action == planner.Build || step.Action == planner.Delete {
+		delete(workers.stoppedBuilds, state.ID)
+	}
+	return step, pool, mayHaveJobs
+}
+
+const (
+	// minCongestedAge is the age from which a worker may be waiting for a slow node.
+	minCongestedAge = 5 * time.Second
+	// maxOverflowFactor bounds the workers of a pool, in multiples of GetEqualWorkerLimit.
+	maxOverflowFactor = 4
+)
+
+// congestion describes the workers of one pool that a slow node may be holding. Workers on such a node outlast the others,
+// so they accumulate until they fill the pool. They therefore count only against the volumes that share their nodes.
+type congestion struct {
+	// nodes holds the nodes that are up, and whose workers of minCongestedAge take more than half of the pool.
+	nodes map[topology.NodeID]bool
+	// workerCount is the number of the pool's workers whose volume uses one of nodes.
+	workerCount int
+}
+
+// findCongestionLocked ignores scrubs, whose limit bounds their load.
+func (workers *workerTable) findCongestionLocked(pool workerPool, clusterMap *cluster.Map) congestion {
+	found, workerCounts := congestion{nodes: map[topology.NodeID]bool{}}, map[topology.NodeID]int{}
+	for _, running := range workers.running {
+		if running.workerPool != pool || pool.class == qos.ClassScrub || time.Since(running.startedAt) < minCongestedAge {
+			continue
+		}
+		var counted []topology.NodeID
+		for _, entry := range running.state.ListAllShards() {
+			if !slices.Contains(counted, entry.Node) && clusterMap.Nodes[entry.Node].GetShardState() == cluster.NodeUp {
+				counted = append(counted, entry.Node)
+				workerCounts[entry.Node]++
+			}
+		}
+	}
+	for node, workerCount := range workerCounts {
+		if 2*workerCount > workers.shares.GetClassLimit(clusterMap, pool.class) {
+			found.nodes[node] = true
+		}
+	}
+	for _, running := range workers.running {
+		if running.workerPool == pool && found.affectsVolume(&running.state.Volume) {
+			found.workerCount++
+		}
+	}
+	return found
+}
+
+func (found congestion) affectsVolume(volume *metadata.Volume) bool {
+	return len(found.nodes) > 0 && volume.ContainsShard(func(entry metadata.Shard) bool { return found.nodes[entry.Node] })
+}
+
+// extendLimit returns the number of running workers below which the pool takes volume.
+func (found congestion) extendLimit(workerLimit int, volume *metadata.Volume) int {
+	if found.affectsVolume(volume) {
+		return workerLimit
+	}
+	return min(workerLimit+found.workerCount, maxOverflowFactor*workerLimit)
+}
