@@ -26,6 +26,9 @@ func decodeRow(t *testing.T, sources []Shard) bool {
 }
 
 func TestEveryNodePattern(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	for _, code := range defaultCodes {
 		for _, profile := range []Profile{narrowProfile, wideProfile} {

@@ -14,6 +14,9 @@ import (
 var modelSeedCount = flag.Int("model-seeds", 12, "number of seeds of TestForeignContentModel")
 
 func TestForeignContentModel(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	eventCounts := map[string]int{}
 	for seed := range *modelSeedCount {

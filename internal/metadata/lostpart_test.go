@@ -48,6 +48,9 @@ func TestPartOnNodesThatMayReturnIsListedAndItsCompletionIsRetryable(t *testing.
 }
 
 func TestPartCheckReadsBoundedExtentsUnlessAVolumeIsUnreadable(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	const rowsPerPart, partCount = 512, volumeScanThreshold/512 + 2
 	f := newFixture(t)
 	upload := f.createUpload("key")

@@ -47,6 +47,9 @@ func (f *fixture) requireQueueLengths(expectedMessageCount, expectedGarbageCount
 }
 
 func TestOutboxSkipsAHomeThatFails(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	f, outbox := newOutboxFixture(t)
 	confirmationCount := 0
 	outbox.ConfirmLineage = func(context.Context) error {

@@ -322,6 +322,9 @@ func (m *transferModel) requireConsistent() {
 }
 
 func TestConcurrentTransfersEqualModel(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	eventCounts := map[string]int{}
 	for seed := range uint64(10) {

@@ -55,6 +55,9 @@ func newGoneVolumeCheck(id shard.VolumeID, mayRecover bool) GoneExtentCheck {
 }
 
 func TestPartCheckIgnoresUnrelatedUnreadableVolume(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	upload := newLargeUpload(t)
 	partCount, extentCount := upload.listPartsAndCountExtents(newGoneVolumeCheck(upload.volumes[0], false))
 	require.Equal(t, largePartCount, partCount)
@@ -62,6 +65,9 @@ func TestPartCheckIgnoresUnrelatedUnreadableVolume(t *testing.T) {
 }
 
 func TestPartCheckFindsGonePartOfLargeUploadByItsMembers(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	upload := newLargeUpload(t)
 	lastVolume, request := upload.volumes[largePartCount], CompleteUploadRequest{upload.address, Completion{Parts: upload.parts}}
 	partCount, extentCount := upload.listPartsAndCountExtents(newGoneVolumeCheck(lastVolume, false))
@@ -106,6 +112,9 @@ func TestPartCheckFindsUnreadableRowOfLargeUploadByItsMembers(t *testing.T) {
 }
 
 func TestPartCheckReadsAllExtentsWhileMemberRecordsMayBeMissing(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	upload := newLargeUpload(t)
 	lastVolume := upload.volumes[largePartCount]
 	upload.requireUpdate(func(transaction *tablet.Transaction) error {
@@ -121,6 +130,9 @@ func TestPartCheckReadsAllExtentsWhileMemberRecordsMayBeMissing(t *testing.T) {
 }
 
 func TestPartCheckIgnoresUnrelatedUnreadableVolumeWithManyMembers(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	const batchSize = 4096
 	upload := newLargeUpload(t)
 	for start := int64(0); start < maxUnreadableRecords; start += batchSize {

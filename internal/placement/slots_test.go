@@ -12,6 +12,9 @@ import (
 )
 
 func TestPlaceSlotsMatchesBruteForce(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	random := rand.New(rand.NewPCG(1, 2))
 	outcomeCounts := map[string]int{}
@@ -182,6 +185,9 @@ func TestPlaceSlotsIsReproducible(t *testing.T) {
 }
 
 func TestRelocateMatchesBruteForce(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	random := rand.New(rand.NewPCG(9, 10))
 	outcomeCounts := map[bool]int{}

@@ -140,6 +140,9 @@ func TestReplacedCertificatesAreNotUsedAgain(t *testing.T) {
 }
 
 func TestDistrustEndsOpenAndNewConnections(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	first, successor := newAuthorities(t)
 	both := []*rpc.Authority{first, successor}

@@ -212,6 +212,9 @@ func assertCapReached(t *testing.T, windows []int64) {
 }
 
 func TestCapHoldsAtTheWireAndIsSharedFairly(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for _, class := range []qos.Class{qos.ClassConversion, qos.ClassRepair} {
 		runNetwork(t, 9, capBytes, func(t *testing.T, network *simulatedNetwork) {
 			counters := []*atomic.Int64{&network.nodes[0].sent, &network.nodes[0].received}
@@ -234,6 +237,9 @@ func TestCapHoldsAtTheWireAndIsSharedFairly(t *testing.T) {
 
 // Both ends of every connection are at their caps. A node is not always offered work, so the bound is lower.
 func TestCapHoldsWhenAllNodesExchangeBytes(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	runNetwork(t, 5, capBytes, func(t *testing.T, network *simulatedNetwork) {
 		var counters []*atomic.Int64
 		for _, node := range network.nodes {
@@ -263,6 +269,9 @@ func TestLowCapHoldsWithFewBursts(t *testing.T) {
 }
 
 func TestCapHoldsWhenQueuedBytesLeaveAtOnce(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	checkCapAfterStalls(t, capBytes, 80)
 	// Each stalled connection takes one burst from the others, which is a larger share of a lower cap.
 	checkCapAfterStalls(t, 52*efficientBurstBytes, 60)

@@ -14,6 +14,9 @@ import (
 )
 
 func TestDrainedServerTakesReplicasOfALaterRestoreEpoch(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	const id, timeout, interval = tablet.ID(1), 30 * time.Second, 10 * time.Millisecond
 	var hosts []*tablet.Host
 	var endpoints []*rpctest.Endpoint

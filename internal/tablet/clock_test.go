@@ -56,6 +56,9 @@ func startMemberWithWitnesses(t *testing.T, readWitnessTime func(index int32) (t
 
 // The witnesses are a year ahead, so the only member has the wrong clock.
 func TestWitnessesOutvoteTheOnlyMember(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	var answeringCount atomic.Int32
 	host, router := startMemberWithWitnesses(t, func(index int32) (time.Time, error) {

@@ -23,6 +23,9 @@ func (c *testCluster) declareLost(running, lost []*testNode) {
 }
 
 func TestRouterFindsTheLeaderThroughAFormerMember(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	var recorded atomic.Pointer[Membership]
 	recorded.Store(&Membership{})

@@ -69,6 +69,9 @@ func deleteDuringShortage(t *testing.T, disk *smallFS, tableMiB, availableMiB in
 }
 
 func TestDeletionEndsAShortageIfTheTablesExceedTheFreeSpace(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	disk := &smallFS{FS: vfs.NewMem()}
 	host := deleteDuringShortage(t, disk, 56, 54)
 	waitUntil(t, "the host is no longer low on space", func() bool { return !host.space.isLow.Load() })
@@ -76,6 +79,9 @@ func TestDeletionEndsAShortageIfTheTablesExceedTheFreeSpace(t *testing.T) {
 }
 
 func TestDeletionEndsAShortageIfTheLiveBytesExceedTheFreeSpace(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	disk := &smallFS{FS: vfs.NewMem()}
 	host := deleteDuringShortage(t, disk, 96, 54)
 	waitUntil(t, "the host is no longer low on space", func() bool { return !host.space.isLow.Load() })
@@ -84,6 +90,9 @@ func TestDeletionEndsAShortageIfTheLiveBytesExceedTheFreeSpace(t *testing.T) {
 
 // The deletions fit in the memtable, so Pebble compacts nothing by itself.
 func TestDeletedBytesAreReclaimedWithLittleFreeSpace(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	const tableMiB, availableMiB = 32, 22
 	const maxTableBytes = tableMiB << 20 / 8 * 7
 	disk := &smallFS{FS: vfs.NewMem()}

@@ -85,6 +85,9 @@ func TestLateAttemptIsRepeatedOnlyWhileItsCallerWaits(t *testing.T) {
 }
 
 func TestReadIsCheckedAgainIfItsAnswerShowsThatTheTimeWasBehind(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	c := startCluster(t, 3, 3, HostOptions{})
 	c.incrementRange("key", 1, 1)

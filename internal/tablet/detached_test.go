@@ -34,6 +34,9 @@ func (c *testCluster) restartInDirectory(node *testNode) {
 }
 
 func TestWritesAfterRemovalOfTheLogSurviveARestart(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for name, damageLog := range map[string]func(path string) error{
 		"removed":   os.Remove,
 		"renamed":   func(path string) error { return os.Rename(path, path+".1") },
@@ -58,6 +61,9 @@ func TestWritesAfterRemovalOfTheLogSurviveARestart(t *testing.T) {
 }
 
 func TestHostStopsWithoutItsDirectoryOrManifest(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for name, damageDirectory := range map[string]func(directory, manifest string) error{
 		"removed":  func(directory, _ string) error { return os.RemoveAll(directory) },
 		"renamed":  func(directory, _ string) error { return os.Rename(directory, directory+".old") },

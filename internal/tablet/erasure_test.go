@@ -27,6 +27,9 @@ func (node *testNode) hasStoredText(t *testing.T, text string) bool {
 }
 
 func TestErasureKeyRemovesOverwrittenValuesFromEveryDisk(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	c := startCluster(t, 3, 3, HostOptions{Retention: time.Second, ErasureKey: []byte("erase")})
 	putValue := func(key, value string) {

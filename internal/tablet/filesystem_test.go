@@ -81,6 +81,9 @@ func TestTransientLackOfResourcesIsRetried(t *testing.T) {
 }
 
 func TestIOErrorInAFlushStopsTheHostAndLosesNothing(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	for _, suffix := range []string{logSuffix, tableSuffix} {
 		c := startCluster(t, 1, 1, HostOptions{})
@@ -182,6 +185,9 @@ func (c *testCluster) readStoredCount(options HostOptions, fileSystem vfs.FS) (i
 
 // Each operation of a start fails in turn. The start must fail or see all data, and so must the next one.
 func TestErrorAtStartupLosesNothing(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	c := startCluster(t, 1, 1, HostOptions{})
 	node := c.nodes[0]
@@ -213,6 +219,9 @@ func TestErrorAtStartupLosesNothing(t *testing.T) {
 }
 
 func TestIdleDatabaseShrinksAfterDeletes(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	c := startCluster(t, 1, 1, HostOptions{Retention: time.Second})
 	node, leader := c.waitForLeader()

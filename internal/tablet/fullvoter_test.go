@@ -40,6 +40,9 @@ func (node *testNode) limitDisk(capacityBytes int64) (hasFilled *atomic.Bool) {
 }
 
 func TestFullVoterCatchesUpAfterTheTabletHasShrunk(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	const keyCount, retention = 48, time.Second
 	c := startCluster(t, 3, 3, HostOptions{Retention: retention})

@@ -42,6 +42,9 @@ func (connection *smallPacketConnection) Write(data []byte) (int, error) {
 }
 
 func TestCallIsRelayedAroundALinkThatDropsLargePackets(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	c := startCluster(t, 3, 3, HostOptions{})
 	leaderNode, _ := c.waitForCurrentMembers()

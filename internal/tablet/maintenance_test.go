@@ -45,6 +45,9 @@ func waitForEndOfShortage(t *testing.T, host *Host) {
 }
 
 func TestGrowthAndDeletionBetweenTwoMaintenancePassesEndAShortageOfSpace(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	_, leader, resumeMaintenance := startHostWith8MiBOfValues(t, lowFS{vfs.NewMem(), 7 << 20})
 	host := leader.driver.host
@@ -55,6 +58,9 @@ func TestGrowthAndDeletionBetweenTwoMaintenancePassesEndAShortageOfSpace(t *test
 }
 
 func TestDeletionBeforeARestartEndsAShortageOfSpace(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	disk := vfs.NewMem()
 	c, leader, resumeMaintenance := startHostWith8MiBOfValues(t, lowFS{disk, 64 << 20})
@@ -71,6 +77,9 @@ func TestDeletionBeforeARestartEndsAShortageOfSpace(t *testing.T) {
 }
 
 func TestDeletionBelowMinGarbageBytesEndsASmallerShortageOfSpace(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	_, leader, resumeMaintenance := startHostWith8MiBOfValues(t, lowFS{vfs.NewMem(), 8<<20 - 256<<10})
 	host := leader.driver.host

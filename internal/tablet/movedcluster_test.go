@@ -12,6 +12,9 @@ import (
 )
 
 func TestColdStartAtNewAddressesDoesNotWaitForEmptiedServers(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	c := startCluster(t, 10, 10, HostOptions{})
 	c.incrementRange("key", 1, 1)

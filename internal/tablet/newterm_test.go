@@ -12,6 +12,9 @@ import (
 )
 
 func TestNewLeaderAwaitsSlowVotersBeforeItRefusesGrowth(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	var firstMembers atomic.Pointer[[]Member]
 	c := startCluster(t, 5, 5, HostOptions{OnLeadership: func(_ context.Context, leader *Leader) { firstMembers.Store(new(leader.ListMembers())) }})

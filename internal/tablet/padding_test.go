@@ -31,6 +31,9 @@ func startTruncatingProxy(t *testing.T, peer topology.Peer, byteCount int64) top
 }
 
 func TestHostThatCannotSendLargeRepliesIsNoSuccessor(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	c := startCluster(t, 2, 2, HostOptions{})
 	host, peer := c.nodes[0].host, c.nodes[1].host.options.Self

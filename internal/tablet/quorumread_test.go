@@ -41,6 +41,9 @@ func callUntilConfirmed[Response any](c *testCluster, method Method[string, Resp
 
 // Followers learn of a commit only with the next message, so each read finds the latest write in their tails.
 func TestQuorumAnswersTheReadsThatTheLeaderDoesNot(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	c := startCluster(t, 5, 5, HostOptions{})
 	for _, node := range c.nodes {

@@ -3,6 +3,9 @@ package tablet
 import "testing"
 
 func TestAnsweredRequestsLeaveNoOutcome(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	c := startCluster(t, 1, 1, HostOptions{})
 	c.incrementRange("key", 1, 20)

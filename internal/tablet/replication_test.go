@@ -55,6 +55,9 @@ func TestWritesSurviveThreeLeaderCrashes(t *testing.T) {
 }
 
 func TestColdStartOfFiveAfterPowerLoss(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	c := startCluster(t, 8, 8, HostOptions{})
 	c.waitForCurrentMembers()
@@ -69,6 +72,9 @@ func TestColdStartOfFiveAfterPowerLoss(t *testing.T) {
 }
 
 func TestOldAndEmptyDisksAreHealed(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	c := startCluster(t, 5, 5, HostOptions{})
 	_, followers := c.waitForCurrentMembers()
@@ -108,6 +114,9 @@ func TestSnapshotCatchUpAfterTruncation(t *testing.T) {
 
 // A poll, as from another member's recovery, ends the leader's term, so a second snapshot supersedes the first.
 func TestSnapshotThatOutlastsHeartbeatsIsInstalled(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	c := startCluster(t, 1, 1, HostOptions{})
 	for i := range 6 {
@@ -206,6 +215,9 @@ func TestStalledSnapshotSenderBlocksNoOther(t *testing.T) {
 }
 
 func TestReplacingAllMembers(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	c := startCluster(t, 6, 3, HostOptions{})
 	c.waitForCurrentMembers()
@@ -226,6 +238,9 @@ func TestReplacingAllMembers(t *testing.T) {
 }
 
 func TestCancelledChangeLeavesALearnerThatTheNextOneDrops(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	c := startCluster(t, 2, 1, HostOptions{})
 	c.crashNodes(c.nodes[1])
@@ -241,6 +256,9 @@ func TestCancelledChangeLeavesALearnerThatTheNextOneDrops(t *testing.T) {
 }
 
 func TestLateMemberCatchesUpWithoutBootstrap(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	c := startCluster(t, 12, 1, HostOptions{})
 	c.crashNodes(c.nodes[9:]...)
@@ -256,6 +274,9 @@ func TestLateMemberCatchesUpWithoutBootstrap(t *testing.T) {
 }
 
 func TestWritesGoOnWhileTheLeadersDiskIsStalled(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	c := startCluster(t, 3, 3, HostOptions{})
 	leaderNode, _ := c.waitForCurrentMembers()
@@ -299,6 +320,9 @@ func TestLeaderThatIsBlockedOnItsDiskSendsKeepAlives(t *testing.T) {
 }
 
 func TestSyncErrorStopsTheHost(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	c := startCluster(t, 1, 1, HostOptions{})
 	node, leader := c.waitForLeader()

@@ -16,6 +16,9 @@ import (
 
 // Writes start a new log after Pebble has numbered the next manifest, and before it moves the marker.
 func TestCrashDuringManifestRotationOpensWithAllSyncedKeys(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	var mutex sync.Mutex
 	disk, random, syncedKeyCount, syncedKeyCounts := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 1)), 0, map[*vfs.MemFS]int{}

@@ -53,6 +53,9 @@ func TestRetryAfterLostReplyAppliesOnce(t *testing.T) {
 }
 
 func TestCallLeavesAPausedLeader(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	c := startCluster(t, 3, 3, HostOptions{})
 	leaderNode, _ := c.waitForCurrentMembers()
@@ -67,6 +70,9 @@ func TestCallLeavesAPausedLeader(t *testing.T) {
 }
 
 func TestSlowHandlerAndItsErrorAreNotRetried(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	c := startCluster(t, 1, 1, HostOptions{})
 	var runCount atomic.Int64
@@ -83,6 +89,9 @@ func TestSlowHandlerAndItsErrorAreNotRetried(t *testing.T) {
 }
 
 func TestProbesOfFollowersDoNotRepeatASlowCall(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	c := startCluster(t, 3, 3, HostOptions{})
 	c.waitForCurrentMembers()
@@ -99,6 +108,9 @@ func TestProbesOfFollowersDoNotRepeatASlowCall(t *testing.T) {
 }
 
 func TestMissingQuorumIsReportedAndHeals(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	c := startCluster(t, 8, 8, HostOptions{})
 	_, followers := c.waitForCurrentMembers()
@@ -116,6 +128,9 @@ func TestMissingQuorumIsReportedAndHeals(t *testing.T) {
 }
 
 func TestCallWaitsForQuorumWithinOutageTimeout(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	c := startCluster(t, 3, 3, HostOptions{})
 	c.waitForCurrentMembers()
@@ -172,6 +187,9 @@ func TestRouterRelaysAroundAnUnreachableLeader(t *testing.T) {
 }
 
 func TestLeaderWhoseRepliesAreLostIsReplaced(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	c := startCluster(t, 3, 3, HostOptions{})
 	_, followers := c.waitForCurrentMembers()

@@ -13,6 +13,9 @@ import (
 )
 
 func TestCopyOfAMemberTakesPartOnlyAfterTheOriginalHasStopped(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	c := startCluster(t, 4, 4, HostOptions{})
 	_, followers := c.waitForCurrentMembers()
 	original := followers[0]
@@ -56,10 +59,16 @@ func (c *testCluster) connectNode(node *testNode) (disconnect func()) {
 }
 
 func TestPausedMemberStopsAfterItsCopyHasTakenPart(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	resumeMemberAfterItsCopy(t, false).requireCall(getCountMethod, "key", 20)
 }
 
 func TestPausedMemberRecoversAgainIfItsPeerHasRestarted(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	resumeMemberAfterItsCopy(t, true).requireCall(getCountMethod, "key", 20)
 }
 

@@ -51,6 +51,9 @@ func TestReadOfACorruptTableReturnsAndReportsTheFailure(t *testing.T) {
 }
 
 func TestCloseReturnsWhileWritesWaitForAFlushOnAFullDisk(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	c := startCluster(t, 1, 1, HostOptions{})
 	node, _ := c.waitForLeader()

@@ -102,6 +102,9 @@ func TestLeaderLearnsWhichFollowersAreLowOnSpace(t *testing.T) {
 }
 
 func TestDeletionOfAFewKeysEndsAShortageOfSpace(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	c := startCluster(t, 1, 1, HostOptions{Retention: time.Second, FileSystem: lowFS{vfs.NewMem(), 7 << 20}})
 	c.registerGrowMethod()

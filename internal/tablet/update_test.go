@@ -136,6 +136,9 @@ func TestOutcomesAreStoredUnderTheRequestID(t *testing.T) {
 }
 
 func TestRequestBelowTheHorizonIsRefused(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	leader := startSingleLeader(t, HostOptions{Retention: time.Second})
 	id := RequestID{BaseIndex: 1}
 	waitUntil(t, "the request expires", func() bool {
@@ -150,6 +153,9 @@ func TestRequestBelowTheHorizonIsRefused(t *testing.T) {
 
 // It runs alone: under the race detector its allocations stop the whole process for seconds.
 func TestBatchSizeLimit(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	c := startCluster(t, 3, 3, HostOptions{FileSystem: vfs.Default})
 	c.waitForCurrentMembers()
 	largest := fillRequest{Key: "key", ByteCount: MaxBatchBytes - 100}

@@ -131,6 +131,9 @@ func flipBit(content []byte, offset int) []byte {
 }
 
 func TestDamagedFileNeverOpensWithAGap(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	disk := writeSequence(t, func(*vfs.MemFS, int) {})
 	require.GreaterOrEqual(t, len(listTestFiles(t, disk, "", logSuffix)), 3)

@@ -18,6 +18,9 @@ import (
 )
 
 func TestClaimToleratesLostRepliesOfAMinority(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	lostReplyErr, begunErr := errkind.Unavailable.Errorf("injected error"), coordinator.ErrEpochBegun.Errorf("injected error")
 	for name, testCase := range map[string]struct {
 		firstResults []error

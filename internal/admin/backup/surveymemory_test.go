@@ -14,6 +14,9 @@ import (
 )
 
 func TestRestoreMemoryIsIndependentOfTheMovedRows(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	const rowCount, maxGrowthBytes = 200_000, 1 << 20
 	// At this rate the heap profile has nearly every block of Pebble's cache. One that it lacks counts as growth.
 	defer func(previousRate int) { runtime.MemProfileRate = previousRate }(runtime.MemProfileRate)

@@ -51,6 +51,9 @@ func TestClientReplacesItsMapAfterARestore(t *testing.T) {
 }
 
 func TestClientCallsNoTabletOfAnEarlierRestoreEpoch(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	var epoch atomic.Uint32
 	client := startEpochRoot(t, &epoch)
 	client.AnnounceRoot(cluster.RootRecord{RestoreEpoch: 1})

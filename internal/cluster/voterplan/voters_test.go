@@ -257,6 +257,9 @@ func TestTabletDoesNotGrowOntoAnEmptyServerThatIsTooSmall(t *testing.T) {
 }
 
 func TestVoterPlacementSettlesAfterRandomChanges(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	restoreNode := func(node *cluster.Node) {
 		node.State, node.Intent, node.MetadataSpace = cluster.NodeUp, cluster.NodeIntent{}, tablet.SpaceAmple
 	}

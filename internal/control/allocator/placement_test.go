@@ -54,6 +54,9 @@ func newRandomCohortMap(random *rand.Rand) *cluster.Map {
 }
 
 func TestRowMoveCommitsOnlyToADestinationWithinTheFailureDomain(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	refusedCount := 0
 	for seed := range uint64(500) {
 		random := rand.New(rand.NewPCG(seed, 0))

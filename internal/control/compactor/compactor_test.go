@@ -205,6 +205,9 @@ func TestOnlyLinkErrorsOfMovesCountAsFailedWork(t *testing.T) {
 }
 
 func TestLaterPassAvoidsAnUnreachableBuilder(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	compactor, _ := failMoveOnBrokenLink(t)
 	require.Eventually(t, func() bool {

@@ -86,6 +86,9 @@ func TestExcludedVotersRelayForEachOther(t *testing.T) {
 }
 
 func TestHandoverForBrokenLinksSelectsAVoterThatKeepsTheTablet(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	oneEach, fourEach := [3][]topology.NodeID{{11}, {12}, {13}}, [3][]topology.NodeID{{11, 12, 13, 14}, {15, 16, 17, 18}, {19, 20, 21, 22}}
 	for name, test := range map[string]struct {

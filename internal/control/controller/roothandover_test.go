@@ -83,11 +83,17 @@ func hasStartedWithRoot(voter *voterWithRoot, leader *tablet.Leader) bool {
 }
 
 func TestLeaderThatAloneLacksTheRootHandsOver(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	requireHandoversWithoutRoot(t, startVotersWithoutRoot(t, 3))
 }
 
 func TestLeaderOfTwelveVotersThatAloneLacksTheRootHandsOver(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	requireHandoversWithoutRoot(t, startVotersWithoutRoot(t, 12))
 }

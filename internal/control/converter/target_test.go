@@ -55,6 +55,9 @@ func TestReservationEndsOnceItsTargetIsDown(t *testing.T) {
 }
 
 func TestRepairReportsATargetThatCannotReachItsSources(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	const isolationMethod rpc.Method[[]topology.Peer, bool] = "storage.CheckIsolation"
 	const isolatedID topology.NodeID = 2
@@ -82,6 +85,9 @@ func TestRepairReportsATargetThatCannotReachItsSources(t *testing.T) {
 }
 
 func TestTargetDiskIsSlowOnceHalfOfAllSamplesAre(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	const fastSampleCount = diskSampleCount + 1
 	credentials := rpctest.NewCredentials(t)
@@ -102,6 +108,9 @@ func TestTargetDiskIsSlowOnceHalfOfAllSamplesAre(t *testing.T) {
 
 // F252: a repair that has kept a slow target may have to replace it after further losses.
 func TestRepairReportsASlowTargetRepeatedly(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	credentials := rpctest.NewCredentials(t)
 	target, leader := rpctest.StartEndpoint(t, credentials, topology.Peer{ID: 1}), rpctest.StartEndpoint(t, credentials, topology.Peer{ID: 2})

@@ -287,6 +287,9 @@ func (history *mountHistory) runSteps() error {
 }
 
 func TestRandomMountsAdmitOnlyCompleteNodes(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	leader, counts := tablettest.StartLeader(t), map[string]int{}
 	errRollback := errors.New("the history has ended")
 	for seed := range uint64(*mountSeedCount) {

@@ -130,6 +130,9 @@ func simulateLifetimes(diskCount, splitDays int, getRate func(Day) float64) (res
 }
 
 func TestAdviceProtectsAgingCohort(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	// 1.5% for three years, and then 4 points more per year.
 	getRate := func(day Day) float64 { return 0.015 + 0.04*max(0, float64(day)/daysPerYear-3) }
 	for _, test := range []struct{ diskCount, splitDays int }{{4000, 1}, {4000, 90}, {40000, 180}} {
@@ -143,6 +146,9 @@ func TestAdviceProtectsAgingCohort(t *testing.T) {
 }
 
 func TestAdviceDoesNotFlapAtSteadyRate(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for _, rate := range []float64{0.02, 0.03, 0.04, 0.05, 0.06} {
 		t.Run(fmt.Sprint(rate), func(t *testing.T) {
 			result := simulateLifetimes(4000, 5, func(Day) float64 { return rate })

@@ -38,6 +38,9 @@ func simulateLossRate(model Model, failureRate float64, lossCount int, random *r
 // The rates are far above real ones, so that losses occur. A loss then restores a noticeable share of the down disks,
 // which the model ignores, so the simulation may be somewhat lower.
 func TestLossRateMatchesSimulation(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for _, test := range []struct {
 		profile     erasure.Profile
 		failureRate float64

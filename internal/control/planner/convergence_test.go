@@ -45,6 +45,9 @@ func (m *model) requireBoundedCommits() {
 }
 
 func TestMergeAndRelocationDoNotUndoEachOther(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for _, hostSizes := range [][]int{{6, 5, 4}, {5, 5, 5}, {8, 8}, {4, 4, 4, 4}, {9, 3, 3}, {7, 4, 2, 1, 1}, {4, 4, 4, 4, 4}} {
 		for _, profile := range []erasure.Profile{narrowProfile, newProfile(4, 3), newProfile(3, 3)} {
 			for rackCount := 1; rackCount <= len(hostSizes); rackCount++ {

@@ -15,6 +15,9 @@ import (
 )
 
 func TestSimulationWithSilentDamage(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	runSimulations(t, simulationOptions{hasSilentDamage: true}, "failed sample", "verified retire")
 }
 

@@ -37,6 +37,9 @@ type topologySimulator struct {
 }
 
 func TestFailureDomainProperties(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	violationCounts, shortestHistories := map[string]int{}, map[string][]string{}
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

@@ -142,6 +142,9 @@ func (m *model) addDomains(domain placement.Domain, domainCount int) {
 }
 
 func TestVolumeKeepsTheFailureDomainUnderAWiderPolicy(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	histories := map[string]func(*model, placement.Domain){
 		"idle":                 (*model).runWithDomainTolerance,
 		"outage":               runDomainOutage,

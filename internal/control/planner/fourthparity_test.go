@@ -20,6 +20,9 @@ func (m *model) raiseParitySlots() {
 
 // The volume precedes the fourth parity slot, unless all of its profiles have four parities.
 func TestSimulationWithFourthParity(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	runSeeds(t, []string{"commit", "retire", "move commit", "empty disk"}, func(t *testing.T, seed uint64) map[string]int {
 		random := rand.New(rand.NewPCG(seed, 4))
 		s := &simulator{profiles: []erasure.Profile{narrowProfile, wideProfile, fourParityProfile}, maxFaultCount: 3}

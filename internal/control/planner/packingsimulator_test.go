@@ -74,6 +74,9 @@ type slowReader struct {
 }
 
 func TestSimulationWithPacking(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	expectedEvents := []string{
 		"moved member", "compacted member", "member dead from the start", "row dead from the start", "sealed destination", "failed write",
 		"repeated commit", "abandoned move", "source with an operation", "reader of an old copy", "pinned reader of a released copy",

@@ -119,6 +119,9 @@ func TestRestoreSplitsNoVolumeThatTheFailureDomainAllows(t *testing.T) {
 }
 
 func TestDrainFinishesBeforeAnUndoneSplitIsRepeated(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for _, domain := range sharedDomains {
 		for _, basis := range allBases {
 			for index := range 18 {

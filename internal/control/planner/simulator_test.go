@@ -51,13 +51,24 @@ type simulationOptions struct {
 	hasSilentDamage bool
 }
 
-func TestSimulation(t *testing.T) { runSimulations(t, simulationOptions{}) }
+func TestSimulation(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
+	runSimulations(t, simulationOptions{})
+}
 
 func TestSimulationWithMoves(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	runSimulations(t, simulationOptions{hasMoves: true}, "move begin", "move build", "move commit", "rebalance", "drained node")
 }
 
 func TestSimulationWithCohorts(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	runSimulations(t, simulationOptions{hasMoves: true, hasOtherCohort: true}, "shared volume", "volume in the other cohort", "rebalance of a shared volume")
 }
 

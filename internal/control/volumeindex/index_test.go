@@ -35,6 +35,9 @@ func changeConfig(t *testing.T, clusterMap *cluster.Map, random *rand.Rand) {
 }
 
 func TestCachedDecisionsEqualFreshOnes(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	index, random := newTestIndex(3*controltest.RackCount, 100), rand.New(rand.NewPCG(2, 2))
 	for round := range 120 {
 		state := []cluster.NodeState{cluster.NodeUp, cluster.NodeDown, cluster.NodeLost}[random.IntN(3)]

@@ -84,6 +84,9 @@ func listRunningNodes(t *testing.T, cluster *Cluster) []string {
 }
 
 func TestStartKillPauseAndStopNodes(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	cluster := createCluster(t)
 	require.NoError(t, cluster.StartNodes(t.Context(), "n00", "n05", "n05", "n17"))
 	require.Equal(t, []string{"n00", "n05", "n17"}, listRunningNodes(t, cluster))
@@ -145,6 +148,9 @@ func TestCopiedDirectoryDoesNotControlOriginal(t *testing.T) {
 }
 
 func TestStartNodesReportsCause(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	cluster := createCluster(t)
 	nodes := readManifest(t, cluster).Nodes
 	require.NoError(t, os.WriteFile(nodes[3].Directory, nil, 0o600))

@@ -41,6 +41,9 @@ func newOutageHandler(store *fakeStore, remainingCount *atomic.Int64) http.Handl
 }
 
 func TestCheckRetriesFinalReadsThroughOutage(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	var outageCount atomic.Int64
 	report, err := runCheck(t, newOutageHandler(newFakeStore(noFault), &outageCount), time.Hour, func() { outageCount.Store(30) })
 	require.NoError(t, err)
@@ -51,6 +54,9 @@ func TestCheckRetriesFinalReadsThroughOutage(t *testing.T) {
 }
 
 func TestCheckFailsIfFinalReadsStayRefused(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	var outageCount atomic.Int64
 	report, err := runCheck(t, newOutageHandler(newFakeStore(noFault), &outageCount), 0, func() { outageCount.Store(1 << 40) })
 	require.ErrorContains(t, err, "final reads")

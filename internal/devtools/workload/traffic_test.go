@@ -171,6 +171,9 @@ func TestTrafficDetectsWrongAnswers(t *testing.T) {
 }
 
 func TestFailedResponsesAreRefusals(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	traffic := runTraffic(t, failedResponse)
 	require.NotErrorIs(t, traffic.VerifyHistory(t.Context()), WrongAnswer)
 	report := traffic.GetReport()

@@ -129,6 +129,9 @@ func mutateVersionHistory(random *rand.Rand, history []versionOperation) []versi
 }
 
 func TestPruningChangesNoVerdict(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	mutantCounts := map[bool]int{}
 	for seed := range uint64(*versionHistoryCount) {
 		random := rand.New(rand.NewPCG(seed, 0))

@@ -45,6 +45,9 @@ func (store pausedStore) DeleteObjects(ctx context.Context, bucket string, targe
 }
 
 func TestAbandonedRequestReplacesNoLaterWrite(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	g := startCluster(t).createS3Bucket(t)
 	for _, method := range []string{http.MethodPut, http.MethodDelete} {

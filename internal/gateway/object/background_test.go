@@ -20,6 +20,9 @@ import (
 
 // TestBackgroundWork runs its subtests in order, because each changes the whole cluster.
 func TestBackgroundWork(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	c := startCluster(t)
 	t.Run("CollectionDuringDownload", func(t *testing.T) { testCollectionDuringDownload(t, c) })

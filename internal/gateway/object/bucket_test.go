@@ -16,6 +16,9 @@ import (
 )
 
 func TestBuckets(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	c := startCluster(t)
 	for name, test := range map[string]func(*testing.T, *testCluster){

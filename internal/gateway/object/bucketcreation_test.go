@@ -8,6 +8,9 @@ import (
 )
 
 func TestCreationStoresTags(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	c := startCluster(t)
 	g := c.createS3Bucket(t)

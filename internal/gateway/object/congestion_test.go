@@ -64,6 +64,9 @@ func (link *congestedLink) delaySegment() {
 }
 
 func TestCongestedLinkDoesNotMakeRowBeWrittenAgain(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	link := &congestedLink{}
 	g := startCluster(t).startGatewayWithDialer(t, link)

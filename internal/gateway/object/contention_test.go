@@ -18,6 +18,9 @@ import (
 )
 
 func TestConcurrentRequestsAreNotRefused(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	c := startCluster(t)
 	for name, test := range map[string]func(*testing.T, *testCluster){

@@ -81,6 +81,9 @@ func (c *testCluster) startCountedGateway(t *testing.T) (*gateway, *countingDial
 }
 
 func TestReadPath(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	c := startClusterWithRoles(t, slices.Concat(
 		slices.Repeat([][]config.Role{{config.RoleMetadata}}, 3), slices.Repeat([][]config.Role{{config.RoleStorage}}, nodeCount),

@@ -70,6 +70,9 @@ func (g encryptingGateway) requirePlaintext(key string, data []byte, boundaries 
 
 // TestEncryptedObjects runs its subtests in order, because some pack the whole cluster.
 func TestEncryptedObjects(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	c := startCluster(t)
 	t.Run("Sizes", func(t *testing.T) { testEncryptedSizes(t, c) })

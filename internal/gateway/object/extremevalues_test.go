@@ -83,6 +83,9 @@ func listRequestTemplates(bucket string) []requestTemplate {
 
 // A panic outside the goroutine of a request ends this process, and one inside it closes the connection or fails the call.
 func TestExtremeRequestValuesCauseNoServerError(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	g := startCluster(t).createS3Bucket(t)
 	require.NoError(t, g.changeVersioning(metadata.VersioningEnabled))

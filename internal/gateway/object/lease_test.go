@@ -77,6 +77,9 @@ func (c *testCluster) replaceLeader(g *gateway, id tablet.ID, volumeID shard.Vol
 // The download stalls in its first write for longer than a lease. Its last windows, and its second page of
 // pieces, are fetched after everything else has happened.
 func TestSlowDownloadOutlivesLeasesOfCrashedGateway(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	c := startCluster(t)
 	g, data := c.createBucket(t), generateBytes(1, 70*rowSize)

@@ -38,6 +38,9 @@ func (c *testCluster) packAndDrop(g *gateway, key string) {
 
 // TestMovedObjects runs its subtests in order, because each packs the whole cluster.
 func TestMovedObjects(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	c := startCluster(t)
 	t.Run("StagedShapes", func(t *testing.T) { testStagedShapes(t, c) })

@@ -9,6 +9,9 @@ import (
 )
 
 func TestStalledDownloadHoldsNoSmallWindow(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	g, data := startCluster(t).createBucket(t), generateBytes(1, 18<<20)
 	clients := newStalledClients(t)

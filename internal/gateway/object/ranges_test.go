@@ -36,6 +36,9 @@ type rangeCluster struct {
 }
 
 func TestRanges(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	c := &rangeCluster{testCluster: startCluster(t)}
 	client := c.adminClient

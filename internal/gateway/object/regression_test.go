@@ -65,6 +65,9 @@ func (c *testCluster) copyMetadataWithHook(t *testing.T, onRestart func()) (roll
 
 // The only metadata server may not listen yet, so a write can be refused. Each one that succeeds must keep its bytes.
 func TestWritesThatRaceWithMetadataRollbackKeepTheirBytes(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	const roundCount = 20
 	c, sizes := startSingleVoterCluster(t), []int{4096, 100, 7 * 4096, 13 * 4096}
@@ -96,6 +99,9 @@ func TestWritesThatRaceWithMetadataRollbackKeepTheirBytes(t *testing.T) {
 }
 
 func TestWritesAfterMetadataRollbackKeepTheirBytes(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	const roundCount = 40
 	sizes := []int{4096, 100, 7 * 4096, 13 * 4096}
@@ -185,6 +191,9 @@ func (g *gateway) copyObject(sourceKey, key string) error {
 }
 
 func TestReadReturnsBytesOfItsVersionOrFails(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	c := startSingleVoterCluster(t)
 	g := c.createBucket(t)
@@ -227,6 +236,9 @@ func TestReadReturnsBytesOfItsVersionOrFails(t *testing.T) {
 
 // The nodes accept every block of the row, so no shard counts as damaged, and only the move notices the mismatch.
 func TestCollectionReportsRowThatCannotBeMoved(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	c := startSingleVoterCluster(t)
 	g, data := c.createBucket(t), generateBytes(1, 1000)
@@ -246,6 +258,9 @@ func TestCollectionReportsRowThatCannotBeMoved(t *testing.T) {
 
 // The tablet loses the records of a move, and issues the ID and the blocks of its packed volume again.
 func TestReadsAfterRollbackOfMoveReturnTheirBytesOrFail(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	c := startSingleVoterCluster(t)
 	g, earlier, later := c.createBucket(t), generateBytes(1, 1000), generateBytes(2, 1000)

@@ -14,6 +14,9 @@ import (
 )
 
 func TestCopyToSameKey(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	c := startCluster(t)
 	for _, versioning := range []metadata.Versioning{metadata.Unversioned, metadata.VersioningSuspended} {

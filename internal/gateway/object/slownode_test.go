@@ -11,6 +11,9 @@ import (
 
 // A 12+3 row needs all 15 nodes. Without one it would be stored as 6+3, which takes a fifth more space.
 func TestShortDelayDoesNotMakeARowNarrowerThanItsPolicy(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	c := startCluster(t)
 	c.convertTo(t, 12)

@@ -94,6 +94,9 @@ func (g *gateway) assertDownloadStalledAt(key string, byteRange *metadata.ByteRa
 
 // TestStalledClients runs its subtests in order, because each takes a gateway's whole budget.
 func TestStalledClients(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	c := startCluster(t)
 	// Rows are larger than a small window, so that windows end inside rows and chunks.

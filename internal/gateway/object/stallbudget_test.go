@@ -12,6 +12,9 @@ import (
 
 // Each group of downloads would exhaust one share of the default read budget. The race detector needs minutes for these bytes.
 func TestStalledDownloadsDoNotExhaustTheDefaultBudget(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	c := startCluster(t)
 	settings, err := c.admin.GetSettings(c.ctx)

@@ -23,6 +23,9 @@ import (
 )
 
 func TestStore(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	c := startCluster(t)
 	for name, test := range map[string]func(*testing.T, *testCluster){

@@ -98,6 +98,9 @@ func measureHeapBytes() int64 {
 }
 
 func TestAnonymousHeadersStayWithinTheirBudget(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	// net/http holds the parsed fields of an unfinished header too, and no handler sees those.
 	for _, ending := range []string{"\r\n", ""} {
 		synctest.Test(t, func(t *testing.T) {

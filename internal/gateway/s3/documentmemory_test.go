@@ -122,6 +122,9 @@ func encodeBytes(request rawRequest) []byte {
 var listingRequest = rawRequest{method: http.MethodGet, target: "/bucket"}
 
 func TestConcurrentDocumentsShareABudget(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for name, test := range map[string]struct {
 		request         rawRequest
 		maxRunningCount int

@@ -19,6 +19,9 @@ import (
 var readMethods = []string{http.MethodGet, http.MethodHead}
 
 func TestRanges(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	fixture := newFixture(t)
 	fixture.storeObject("key", "0123456789")
 	for header, expected := range map[string]struct{ contentRange, body string }{

@@ -118,6 +118,9 @@ func TestQueuedPutKeepsItsBody(t *testing.T) {
 }
 
 func TestFullQueueAnswersSlowDown(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	saturated := newSaturatedFixture(t, budget.MaxWaitingRequests+1, (*httptest.Server).Start)
 	client := &http.Client{Timeout: time.Second}
 	target := signer.PreSignV4(*httptest.NewRequest(http.MethodPost, saturated.server.URL+"/bucket/key?uploads", nil), testAccessKey, testSecretKey, "", "any-region", 3600).URL

@@ -14,6 +14,9 @@ import (
 )
 
 func TestBusyNodesUseTheCapOfTheirHost(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	for _, busyCount := range []int{1, 4, 30} {
 		runHost(t, 30, func(t *testing.T, host *testHost) {

@@ -42,6 +42,9 @@ func TestPackedMembersReadBackAndMoveAgain(t *testing.T) {
 }
 
 func TestLargeMemberMovesTwice(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	c := startCluster(t)
 	// The index makes the chunks of the last row longer than one transfer.
 	for _, length := range []int64{chunkSize + 1, dataSlots * chunkSize, dataSlots * storage.MaxPieceBlocks * shard.BlockSize} {

@@ -162,6 +162,9 @@ func TestHardDiskRunsBackgroundWorkInItsIdleTime(t *testing.T) {
 
 // A duty cycle that is harmless at the peak load wastes the disk at the mean load, and the reverse.
 func TestNoDutyCycleMatchesTheScheduler(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	synctest.Test(t, func(t *testing.T) {
 		measureRunner := func(name string, runner transferRunner) (meanRate float64, peakP99 time.Duration) {
 			mean := runDiskLoad(runner, newHardDisk(), meanLoad, measureTime, qos.ClassConversion)

@@ -212,6 +212,9 @@ func startOnBusyProcessor(t *testing.T, readStealTime func() time.Duration) *sch
 
 // Steal time from before the work began explains no lateness.
 func TestBusyProcessorLowersTheShareWithoutALinkDelay(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	capped := startOnBusyProcessor(t, func() time.Duration { return time.Hour })
 	require.Eventually(t, func() bool {
 		return capped.RunOperation(t.Context(), func() error { return nil }) == nil && capped.GetShare() < 0.5
@@ -220,6 +223,9 @@ func TestBusyProcessorLowersTheShareWithoutALinkDelay(t *testing.T) {
 
 // All elapsed time counts as steal time, which thus explains any lateness.
 func TestStealTimeDoesNotLowerTheShare(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	startedAt := time.Now()
 	var readCount atomic.Int64
 	capped := startOnBusyProcessor(t, func() time.Duration {

@@ -405,6 +405,9 @@ func TestConversionOfMixedUsedSlotCountsIsWithinStatedBound(t *testing.T) {
 
 // After its first transfer, a disk this slow gets slices of 128 blocks, which end inside the ranges.
 func TestSlicedBuildStoresTheSameBytes(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	volume := storagetest.NewVolume(t, erasure.Nested, storagetest.WideProfile)
 	for range 5 {

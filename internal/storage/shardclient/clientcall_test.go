@@ -104,6 +104,9 @@ func TestCallsSucceedAfterRebootHasLeftHalfOpenConnections(t *testing.T) {
 }
 
 func TestReadThatKeepsReceivingHasNoTimeout(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	const chunkDuration = 17 * time.Second
 	newProxiedRow(t, func() segmentFilter {
@@ -128,6 +131,9 @@ func newStallFilter(t *testing.T, shouldStall func() bool) segmentFilter {
 }
 
 func TestStarvedConnectionDoesNotExcludeNodeThatServesOtherReads(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	var hasStalled atomic.Bool
 	fixture := newProxiedRow(t, func() segmentFilter { return newStallFilter(t, func() bool { return !hasStalled.Swap(true) }) })
@@ -142,6 +148,9 @@ func TestStarvedConnectionDoesNotExcludeNodeThatServesOtherReads(t *testing.T) {
 }
 
 func TestReadFailsIfRequiredNodeCompletesNoRead(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	_, err := newProxiedRow(t, func() segmentFilter { return newStallFilter(t, func() bool { return true }) }).readFirstChunk()
 	require.ErrorIs(t, err, errkind.Unavailable)
@@ -161,6 +170,9 @@ func newRequestStallFilter(t *testing.T, shouldStall func() bool) segmentFilter 
 }
 
 func TestWriteThatKeepsSendingHasNoTimeout(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	const chunkDuration = 2 * clientWriteTimeout
 	require.NoError(t, newProxiedRow(t, func() segmentFilter {
@@ -171,6 +183,9 @@ func TestWriteThatKeepsSendingHasNoTimeout(t *testing.T) {
 }
 
 func TestStarvedWriteIsRepeatedIfNodeCompletesOtherWrites(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	var hasStalled atomic.Bool
 	fixture := newProxiedRow(t, func() segmentFilter { return newRequestStallFilter(t, func() bool { return !hasStalled.Swap(true) }) })
@@ -182,6 +197,9 @@ func TestStarvedWriteIsRepeatedIfNodeCompletesOtherWrites(t *testing.T) {
 }
 
 func TestWriteFailsIfNodeCompletesNoWrite(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	fixture := newProxiedRow(t, func() segmentFilter { return newRequestStallFilter(t, func() bool { return true }) })
 	require.ErrorIs(t, fixture.writeFirstChunk(), rpc.ErrTransport)
@@ -211,6 +229,9 @@ func newSharedLink(ctx context.Context, bytesPerSecond rate.Limit) func() segmen
 }
 
 func TestStarvedConnectionDoesNotExcludeNodeWhileOtherPayloadsArriveSlowly(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	var hasStalled atomic.Bool
 	fixture := newProxiedRow(t, func() segmentFilter { return newStallFilter(t, func() bool { return !hasStalled.Swap(true) }) })
@@ -221,6 +242,9 @@ func TestStarvedConnectionDoesNotExcludeNodeWhileOtherPayloadsArriveSlowly(t *te
 }
 
 func TestSaturatedLinkLimitsConcurrentReads(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	const readerCount, sampleCount = 20, 100
 	volume := storagetest.NewVolume(t, erasure.Nested, storagetest.WideProfile)
@@ -240,6 +264,9 @@ func TestSaturatedLinkLimitsConcurrentReads(t *testing.T) {
 }
 
 func TestSmallReadsDoNotQueueBehindLargeReadsOnCongestedLink(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	const readerCount = 8
 	volume := storagetest.NewVolume(t, erasure.Nested, storagetest.WideProfile)

@@ -178,6 +178,9 @@ func TestReadRefusesInvalidRequests(t *testing.T) {
 }
 
 func TestReadWaitsForNodeWhoseFormerAddressIsUnreachable(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	volume := storagetest.NewVolume(t, erasure.Nested, storagetest.WideProfile)
 	row, moved, table := volume.AppendFullRow(1), volume.Nodes[12], volume.Gateway.Client.Health
@@ -210,6 +213,9 @@ func TestReadThatNeedsFailedDisksIsUnavailable(t *testing.T) {
 }
 
 func TestReadWaitsForSlowNodesThatAnswerChecks(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	volume := storagetest.NewVolume(t, erasure.Nested, storagetest.WideProfile)
 	row := volume.AppendFullRow(1)

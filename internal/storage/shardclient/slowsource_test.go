@@ -18,17 +18,26 @@ import (
 
 // The first repair shows its builder that the source is slow.
 func TestRepairDecodesAroundASlowSource(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	require.Zero(t, countSlowReadsOfLastRepair(t, storagetest.SlotCount, storagetest.SlotCount), "reads of the slow disk in the second repair")
 }
 
 func TestFirstRepairOfAnotherBuilderDecodesAroundASlowSource(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	knownbug.ExpectFailure(t, "F103", knownbug.CheckMaximum("the reads of the slow disk", countSlowReadsOfLastRepair(t, storagetest.SlotCount, storagetest.SlotCount+1), 0))
 }
 
 // The read of the slow source ends just before its disk would count as hung.
 func TestFirstRepairDoesNotWaitForASlowSource(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	volume := storagetest.NewVolume(t, erasure.Nested, storagetest.WideProfile)
 	volume.AppendFullRow(1)

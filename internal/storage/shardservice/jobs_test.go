@@ -60,6 +60,9 @@ func (split *testJob) countBytes() (read, received int64) {
 }
 
 func TestConversionWaitsForASourceAndKeepsItsOtherInputs(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	const chunkBytes = jobChunkBlocks * shard.BlockSize
 	split := newTestJob(t)
@@ -86,6 +89,9 @@ func TestConversionWaitsForASourceAndKeepsItsOtherInputs(t *testing.T) {
 }
 
 func TestRepeatedBatchWritesOnlyTheTargetThatItHasWaitedFor(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	const chunkBytes = jobChunkBlocks * shard.BlockSize
 	split := newTestJob(t)
@@ -149,6 +155,9 @@ func TestJobOfAnAbortedOperationLeavesNoFile(t *testing.T) {
 }
 
 func TestNodeHoldsOnlyTheJobsOfPausedCohorts(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	split := newTestJob(t)
 	split.Nodes[storagetest.DataSlots].Service.SetConversionPaused(func(cohort string) bool { return cohort == "paused" })

@@ -84,6 +84,9 @@ func TestStalledCallerDoesNotHoldTransferBudget(t *testing.T) {
 
 // At the cap the builders keep their receive windows closed for seconds, while others wait for the budget.
 func TestThrottledBuilderIsNotDisconnected(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	volume := storagetest.NewVolume(t, erasure.Nested, storagetest.WideProfile)
 	row := newLargestRow(volume)
@@ -120,6 +123,9 @@ func runHungBuild(t *testing.T, hungNode int) (*storagetest.Volume, []shard.ID, 
 }
 
 func TestBuildBypassesSourceWithHungDisk(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	volume, pending, report, err := runHungBuild(t, 7)
 	require.NoError(t, err)
@@ -129,6 +135,9 @@ func TestBuildBypassesSourceWithHungDisk(t *testing.T) {
 
 // The root's probe marks such a target as down, and the leader then stops the job.
 func TestBuildKeepsItsInputsWhileTheDiskOfATargetHangs(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	volume := storagetest.NewVolume(t, erasure.Nested, storagetest.WideProfile)
 	const chunkBlocks = 64
@@ -195,6 +204,9 @@ func TestHungDiskBoundsItsCallsAndRefusesTheRest(t *testing.T) {
 }
 
 func TestDiskThatHangsInAnyOperationFailsItsCheck(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	volume := storagetest.NewVolume(t, erasure.Nested, storagetest.WideProfile)
 	ranges := shard.Ranges{volume.AppendFullRow(1).Blocks}

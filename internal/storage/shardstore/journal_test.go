@@ -49,6 +49,9 @@ var journalScript = []scriptStep{
 }
 
 func TestJournalSurvivesFaultAtEveryCallOfWritesAndReplay(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	runWithFaultAtEveryCall(t, 10*len(journalScript), func(fileSystem *memfs.FileSystem) func(*testing.T) {
 		outcomes := runCrashScript(newJournalOptions(fileSystem), journalScript)
 		runCrashScript(newJournalOptions(fileSystem), nil)

@@ -35,6 +35,9 @@ func generateRanges(random *rand.Rand) (ranges shard.Ranges) {
 }
 
 func TestRandomOperationsMatchModel(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	runOnBothFileSystems(t, func(t *testing.T, options shardstore.Options) {
 		random := rand.New(rand.NewPCG(1, 2))
 		store := openStore(t, options)
@@ -105,6 +108,9 @@ func TestPunchAcceptsRangesBeyondEndOfFile(t *testing.T) {
 
 // Each goroutine owns every third block of one segment, so the checksum page is often nearly empty.
 func TestConcurrentWritesAndPunchesShareChecksumPage(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	runOnBothFileSystems(t, func(t *testing.T, options shardstore.Options) {
 		const workerCount = 3
 		store := openStore(t, options)
@@ -133,6 +139,9 @@ func TestConcurrentWritesAndPunchesShareChecksumPage(t *testing.T) {
 }
 
 func TestDeleteRacesWithWritesAndReads(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	runOnBothFileSystems(t, func(t *testing.T, options shardstore.Options) {
 		options.CapacityBytes = 1 << 26
 		store := openStore(t, options)

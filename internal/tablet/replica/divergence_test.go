@@ -11,6 +11,9 @@ import (
 // A declaration lets 4 of 7 voters start although one has an old disk. They commit other entries than the 3 holders, which
 // then return. The new leader's log is shorter than theirs, longer, or already truncated.
 func TestReplicaWithConflictingCommitsStopsAndKeepsItsData(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for name, testCase := range map[string]struct {
 		writeCount  int
 		isTruncated bool

@@ -118,6 +118,9 @@ func TestTicksWithoutTimeoutsDeposeNoLeader(t *testing.T) {
 }
 
 func TestLargeAppendIsNotRepeatedWhileAFollowerSyncs(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	s := startScenario(t, 0)
 	leader, appendCount := s.getNode(1), 0
 	s.minSyncDelay = 2 * time.Second

@@ -46,6 +46,9 @@ func replaceAllMembers(t *testing.T, seed uint64, voterCount, oldCount int) (s *
 
 // One retired member also returns in some seeds, so that the former members are a majority of 8. It is intact or empty.
 func TestFormerMembersWithOneOldDiskElectNoLeader(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for _, voterCount := range []int{8, 7} {
 		runSeeds(t, fmt.Sprint(voterCount, " voters"), func(t *testing.T, seed uint64) time.Duration {
 			s, returning, retired, _ := replaceAllMembers(t, seed, voterCount, 1)
@@ -63,6 +66,9 @@ func TestFormerMembersWithOneOldDiskElectNoLeader(t *testing.T) {
 
 // The former members are a majority of their membership. They read the record late, at different times.
 func TestFormerMembersWithSeveralOldDisksWaitForTheRecord(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for _, voterCount := range []int{8, 7} {
 		runSeeds(t, fmt.Sprint(voterCount, " voters"), func(t *testing.T, seed uint64) time.Duration {
 			s, returning, retired, recorded := replaceAllMembers(t, seed, voterCount, 2+int(seed%2))
@@ -89,6 +95,9 @@ func TestFormerMembersWithSeveralOldDisksWaitForTheRecord(t *testing.T) {
 
 // Seven replies complete a recovery. Only one former member reads the record, which takes 3 s.
 func TestSevenFormerMembersWaitForAPendingRecord(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	runSeeds(t, "8 voters", func(t *testing.T, seed uint64) time.Duration {
 		s, returning, _, recorded := replaceAllMembers(t, seed, 8, 4)
 		reader := returning[seed%7]
@@ -110,6 +119,9 @@ func TestSevenFormerMembersWaitForAPendingRecord(t *testing.T) {
 
 // The record still shows the first membership, and is known to all. That makes no difference with one old disk.
 func TestRecordThatLagsAChangeElectsNoFormerMember(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	runSeeds(t, "8 voters", func(t *testing.T, seed uint64) time.Duration {
 		s, returning, retired, _ := replaceAllMembers(t, seed, 8, 1)
 		first := Membership{Term: 1, Index: 1, Peers: s.members, Voters: listIDs(s.members)}
@@ -137,6 +149,9 @@ func TestLeaderThatTheRecordExcludesStepsDown(t *testing.T) {
 // The root accepts the lineage of a copy from within a change of members, so only the recovery can stop such copies.
 // The record never shows the change. Every node that lacks the latest write starts beside the three copies.
 func TestDisksCopiedDuringAChangeOfMembersElectNoLeader(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	const voterCount, replacedCount, oldCount = 12, 5, 3
 	for stage, isReached := range map[string]func(Membership) bool{
 		"learners": func(membership Membership) bool { return len(membership.Peers) > voterCount },

@@ -136,6 +136,9 @@ func (s *simulator) reportStopped(id topology.NodeID) {
 }
 
 func TestStoppedLeaderIsReplacedWithoutATimeout(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	var delays []time.Duration
 	for seed := range uint64(failoverSeedCount) {
 		delays = append(delays, measureFailover(t, seed, 0, func(s *simulator) {

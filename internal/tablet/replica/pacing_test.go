@@ -8,6 +8,9 @@ import (
 )
 
 func TestCommitSendsOneAppendToEachFollower(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	runScenario(t, func(s *simulator) {
 		const writeCount = 500
 		messageCount := s.counts["messages"]

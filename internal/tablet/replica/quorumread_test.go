@@ -116,6 +116,9 @@ func (run *faultRun) runQuorumReader() {
 }
 
 func TestSimulatedFaultsWithQuorumReads(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	var mutex sync.Mutex
 	leaderlessCount := 0
 	t.Run("seed", func(t *testing.T) {

@@ -13,6 +13,9 @@ import (
 // With three voters gone, the winner needs every remaining vote. A sync outlasts campaignSpacing, so the second member
 // is due to campaign before the first one's request for votes has been sent.
 func TestSlowSyncsDoNotSplitTheVoteAfterThreeCrashes(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	const syncDelay = 2 * campaignSpacing
 	var delays []time.Duration
 	for seed := range uint64(failoverSeedCount) {

@@ -47,6 +47,9 @@ func (s *simulator) resumeAfterCopy(onCopyRecovered func(copied *simulatedNode))
 }
 
 func TestSupersededMemberNeitherVotesNorConfirmsARead(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for _, voterCount := range []int{3, 5, 7, 11} {
 		runSeeds(t, fmt.Sprint(voterCount, " voters"), func(t *testing.T, seed uint64) time.Duration {
 			s := startScenarioWithVoters(t, seed, voterCount)

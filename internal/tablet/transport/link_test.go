@@ -68,6 +68,9 @@ func TestDelayedAppendsLeaveWithAnUrgentOneOrALateCommit(t *testing.T) {
 }
 
 func TestStreamWhoseFramesAreNotAcknowledgedIsReplacedEarly(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	credentials := rpctest.NewCredentials(t)
 	sender := rpctest.StartEndpoint(t, credentials, topology.Peer{ID: 1})
