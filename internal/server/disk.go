@@ -13,7 +13,7 @@ import (
 	"restripe/internal/rpc"
 	"restripe/internal/server/nodedisk"
 	"restripe/internal/storage/shardstore"
-	"restripe/internal/tablet"
+	"restripe/internal/tablet/pebblefs"
 )
 
 const (
@@ -42,7 +42,7 @@ func FormatDisk(settings config.Server) (formattedPaths []string, err error) {
 
 func openOSFileSystems(directory string) (FileSystems, error) {
 	pinned, err := nodedisk.PinDirectory(vfs.Default, directory)
-	return FileSystems{Metadata: tablet.WrapOSFileSystem(pinned), Shards: shardstore.OSFileSystem{}}, err
+	return FileSystems{Metadata: pebblefs.WrapOSFileSystem(pinned), Shards: shardstore.OSFileSystem{}}, err
 }
 
 // openDisk is nodedisk.Open, but fails instead of waiting for a disk that hangs.

@@ -127,9 +127,9 @@ func TestHandoverSkipsUnsuitableMembers(t *testing.T) {
 func TestRefusedConnectionsAreEvidenceOfAStoppedPeer(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 2, 1, HostOptions{})
-	require.False(t, c.nodes[0].host.isRefusingConnections(c.peers[1]))
+	require.False(t, c.nodes[0].host.leaderChecker.isRefusingConnections(c.peers[1]))
 	c.crashNodes(c.nodes[1])
-	waitUntil(t, "node 2 refuses connections", func() bool { return c.nodes[0].host.isRefusingConnections(c.peers[1]) })
+	waitUntil(t, "node 2 refuses connections", func() bool { return c.nodes[0].host.leaderChecker.isRefusingConnections(c.peers[1]) })
 }
 
 func TestHandoversSpreadBusyLeadersAndEnd(t *testing.T) {

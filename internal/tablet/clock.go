@@ -62,12 +62,12 @@ func (leader *Leader) GetConfirmedTime(ctx context.Context) (time.Time, error) {
 	return Update(ctx, leader, RequestID{}, "", func(transaction *Transaction) (time.Time, error) { return transaction.GetTime(), nil })
 }
 
-func (host *Host) runClockSampler() {
+func (sampler *clockSampler) runClockSampler() {
 	hasWarned := false
 	var requests []timeRequest
-	for host.ctx.Err() == nil {
-		requests = slices.DeleteFunc(append(requests, host.sampler.takeRequests()...), func(request timeRequest) bool { return request.ctx.Err() != nil })
-		isApplied, isDisputed := host.sampleClocks(host.selectClockMembership(requests))
+	for sampler.ctx.Err() == nil {
+		requests = slices.DeleteFunc(append(requests, sampler.takeRequests()...), func(request timeRequest) bool { return request.ctx.Err() != nil })
+		isApplied, isDisputed := sampler.sampleClocks(sampler.selectClockMembership(requests))
 		if isApplied {
 			for _, request := range requests {
 				close(request.isConfirmed)
@@ -76,31 +76,31 @@ func (host *Host) runClockSampler() {
 		}
 		if isDisputed && !hasWarned {
 			slog.Warn("too few nodes confirm the time: check their clocks, and start or declare lost those of other machines",
-				"has_earlier_time", host.clock.HasTime())
+				"has_earlier_time", sampler.clock.HasTime())
 		}
 		hasWarned = isDisputed
 		interval := clockSampleInterval
-		switch isLeader := len(host.listLeaders()) > 0; {
-		case len(requests) > 0 || isLeader && !host.clock.HasTime():
+		switch isLeader := slices.ContainsFunc(sampler.listDrivers(), (*driver).isLeading); {
+		case len(requests) > 0 || isLeader && !sampler.clock.HasTime():
 			interval = clockRetryInterval
 		case isApplied && !isLeader:
 			interval = followerSampleInterval
 		}
 		select {
-		case <-host.ctx.Done():
-		case <-host.sampler.signal:
+		case <-sampler.ctx.Done():
+		case <-sampler.signal:
 		case <-time.After(interval):
 		}
 	}
 }
 
 // selectClockMembership prefers a tablet that this host leads, because a quorum of its members is reachable.
-func (host *Host) selectClockMembership(requests []timeRequest) replica.Membership {
+func (sampler *clockSampler) selectClockMembership(requests []timeRequest) replica.Membership {
 	if len(requests) > 0 {
 		return requests[rand.IntN(len(requests))].leader.GetMembership()
 	}
-	drivers := host.listDrivers()
-	if index := slices.IndexFunc(drivers, func(d *driver) bool { return d.leader.Load() != nil }); index >= 0 {
+	drivers := sampler.listDrivers()
+	if index := slices.IndexFunc(drivers, (*driver).isLeading); index >= 0 {
 		return drivers[index].status.Load().Membership
 	}
 	if len(drivers) == 0 {
@@ -110,16 +110,16 @@ func (host *Host) selectClockMembership(requests []timeRequest) replica.Membersh
 }
 
 // listClockPeers returns the other nodes whose clocks are read. It fails if a small tablet has to wait for them.
-func (host *Host) listClockPeers(membership replica.Membership) ([]topology.Peer, error) {
-	peers := slices.DeleteFunc(slices.Clone(membership.Peers), func(peer topology.Peer) bool { return peer.ID == host.options.Self.ID })
-	if len(peers)+1 >= minClockCount || host.options.ListClockWitnesses == nil {
+func (sampler *clockSampler) listClockPeers(membership replica.Membership) ([]topology.Peer, error) {
+	peers := slices.DeleteFunc(slices.Clone(membership.Peers), func(peer topology.Peer) bool { return peer.ID == sampler.options.Self.ID })
+	if len(peers)+1 >= minClockCount || sampler.options.ListClockWitnesses == nil {
 		return peers, nil
 	}
-	ctx, cancel := context.WithTimeout(host.ctx, clockCallTimeout)
+	ctx, cancel := context.WithTimeout(sampler.ctx, clockCallTimeout)
 	defer cancel()
-	witnesses, err := host.options.ListClockWitnesses(ctx)
+	witnesses, err := sampler.options.ListClockWitnesses(ctx)
 	for _, witness := range witnesses {
-		isListed := witness.ID == host.options.Self.ID || slices.ContainsFunc(peers, func(peer topology.Peer) bool { return peer.ID == witness.ID })
+		isListed := witness.ID == sampler.options.Self.ID || slices.ContainsFunc(peers, func(peer topology.Peer) bool { return peer.ID == witness.ID })
 		if !isListed && len(peers)+1 < minClockCount {
 			peers = append(peers, witness)
 		}
@@ -132,39 +132,39 @@ func (host *Host) listClockPeers(membership replica.Membership) ([]topology.Peer
 
 // sampleClocks corrects the host's clock if a quorum of membership answers. isDisputed means that a quorum has
 // answered, and that the readings were not sufficient.
-func (host *Host) sampleClocks(membership replica.Membership) (isApplied, isDisputed bool) {
+func (sampler *clockSampler) sampleClocks(membership replica.Membership) (isApplied, isDisputed bool) {
 	if len(membership.Voters) == 0 {
 		return false, false
 	}
-	peers, err := host.listClockPeers(membership)
+	peers, err := sampler.listClockPeers(membership)
 	if err != nil {
 		return false, false
 	}
-	ctx, cancel := context.WithCancel(host.ctx)
+	ctx, cancel := context.WithCancel(sampler.ctx)
 	defer cancel()
 	results := make(chan clockResult, len(peers)+minClockCount)
-	host.startClockReads(ctx, peers, false, results)
+	sampler.startClockReads(ctx, peers, false, results)
 	round := clockRound{readings: []clock.Reading{clock.ReadWallClock()}, clockCount: len(peers) + 1}
-	round.hasLossDeclaration = host.HasLossDeclaration()
-	hasAnswered := map[topology.NodeID]bool{host.options.Self.ID: true}
+	round.hasLossDeclaration = sampler.hasLossDeclaration()
+	hasAnswered := map[topology.NodeID]bool{sampler.options.Self.ID: true}
 	var witnessErr error
 	for pendingCount := len(peers); ; pendingCount-- {
 		hasQuorum := membership.HasQuorum(func(id topology.NodeID) bool { return hasAnswered[id] })
 		if hasQuorum && round.needsWitnesses() {
 			var witnesses map[clock.MachineID]topology.Peer
-			witnesses, witnessErr = host.listMachineWitnesses()
+			witnesses, witnessErr = sampler.listMachineWitnesses()
 			selected := round.selectWitnesses(witnesses)
-			host.startClockReads(ctx, selected, true, results)
+			sampler.startClockReads(ctx, selected, true, results)
 			pendingCount += len(selected)
 		}
 		isFinal := pendingCount == 0
 		hasOtherMachines := witnessErr != nil || clock.CountMachines(round.readings) > 1
-		if hasQuorum && round.applyReadings(host.clock, isFinal) {
-			host.sampler.hasOtherMachines.Store(hasOtherMachines)
+		if hasQuorum && round.applyReadings(sampler.clock, isFinal) {
+			sampler.hasOtherMachines.Store(hasOtherMachines)
 			return true, false
 		}
 		if isFinal {
-			host.sampler.hasOtherMachines.CompareAndSwap(false, hasOtherMachines || round.silentWitnessCount > 0)
+			sampler.hasOtherMachines.CompareAndSwap(false, hasOtherMachines || round.unresponsiveWitnessCount > 0)
 			return false, hasQuorum
 		}
 		if next := <-results; next.err == nil {
@@ -174,39 +174,39 @@ func (host *Host) sampleClocks(membership replica.Membership) (isApplied, isDisp
 	}
 }
 
-func (host *Host) listMachineWitnesses() (map[clock.MachineID]topology.Peer, error) {
-	if host.options.ListMachineWitnesses == nil {
+func (sampler *clockSampler) listMachineWitnesses() (map[clock.MachineID]topology.Peer, error) {
+	if sampler.options.ListMachineWitnesses == nil {
 		return map[clock.MachineID]topology.Peer{}, nil
 	}
-	ctx, cancel := context.WithTimeout(host.ctx, clockCallTimeout)
+	ctx, cancel := context.WithTimeout(sampler.ctx, clockCallTimeout)
 	defer cancel()
-	return host.options.ListMachineWitnesses(ctx)
+	return sampler.options.ListMachineWitnesses(ctx)
 }
 
 // startClockReads sends one result for each of peers to results, which has the capacity for them.
-func (host *Host) startClockReads(
+func (sampler *clockSampler) startClockReads(
 	roundCtx context.Context, peers []topology.Peer, areWitnesses bool, results chan<- clockResult,
 ) {
 	for _, peer := range peers {
 		go func() {
 			ctx, cancel := context.WithTimeout(roundCtx, clockCallTimeout)
 			defer cancel()
-			reading, err := host.readClock(ctx, peer)
+			reading, err := sampler.readClock(ctx, peer)
 			results <- clockResult{node: peer.ID, isWitness: areWitnesses, reading: reading, err: err}
 		}()
 	}
 }
 
 // readClock makes no call once roundCtx has ended. It does not cancel a call that outlasts the round, which would close its connection.
-func (host *Host) readClock(roundCtx context.Context, peer topology.Peer) (clock.Reading, error) {
-	release, err := host.sampler.callLocks.acquireLock(roundCtx, peer.Address)
+func (sampler *clockSampler) readClock(roundCtx context.Context, peer topology.Peer) (clock.Reading, error) {
+	release, err := sampler.callLocks.acquireLock(roundCtx, peer.Address)
 	if err != nil {
 		return clock.Reading{}, err
 	}
 	defer release()
-	ctx, cancel := context.WithTimeout(qos.WithClass(host.ctx, qos.ClassControl), clockCallTimeout)
+	ctx, cancel := context.WithTimeout(qos.WithClass(sampler.ctx, qos.ClassControl), clockCallTimeout)
 	defer cancel()
 	sentAt := time.Now()
-	reply, err := clockMethod.Call(ctx, host.options.Client, host.transport.ResolvePeer(peer), clockRequest{Format: wire.Format})
+	reply, err := clockMethod.Call(ctx, sampler.options.Client, sampler.transport.ResolvePeer(peer), clockRequest{Format: wire.Format})
 	return clock.Reading{WallTime: time.UnixMicro(reply.UnixMicroseconds), SentAt: sentAt, ReceivedAt: time.Now(), Machine: reply.Machine}, err
 }

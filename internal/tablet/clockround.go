@@ -22,8 +22,8 @@ type clockRound struct {
 	// clockCount is the number of clocks that were asked, without the witnesses.
 	clockCount   int
 	hasWitnesses bool
-	// silentWitnessCount counts the witnesses that have not answered yet.
-	silentWitnessCount int
+	// unresponsiveWitnessCount counts the witnesses that have not answered yet.
+	unresponsiveWitnessCount int
 	// hasLossDeclaration means that an operator has asked the host to go on without absent nodes.
 	hasLossDeclaration bool
 }
@@ -44,14 +44,14 @@ func (round *clockRound) selectWitnesses(candidates map[clock.MachineID]topology
 			selected = append(selected, peer)
 		}
 	}
-	round.hasWitnesses, round.silentWitnessCount = true, len(selected)
+	round.hasWitnesses, round.unresponsiveWitnessCount = true, len(selected)
 	return selected
 }
 
 // addResult omits a witness on a machine that has been read. The map has its former ID after a reboot.
 func (round *clockRound) addResult(result clockResult) {
 	if result.isWitness {
-		round.silentWitnessCount--
+		round.unresponsiveWitnessCount--
 	}
 	if !result.isWitness || !round.hasMachine(result.reading.Machine) {
 		round.readings = append(round.readings, result.reading)
@@ -76,9 +76,9 @@ func (round *clockRound) mayOmitConfirmation(shared *clock.Shared, isFinal bool)
 	switch {
 	case clock.CountMachines(round.readings) > 1:
 		return isFinal
-	case round.silentWitnessCount == 1, round.silentWitnessCount > 1 && round.hasLossDeclaration:
+	case round.unresponsiveWitnessCount == 1, round.unresponsiveWitnessCount > 1 && round.hasLossDeclaration:
 		// The cluster has to serve without its second machine, but takes no step while that counts as up.
 		return isFinal && shared.GetSkew(round.readings[0]).Abs() <= clock.MaxSkew
 	}
-	return round.silentWitnessCount == 0
+	return round.unresponsiveWitnessCount == 0
 }

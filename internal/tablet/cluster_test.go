@@ -22,6 +22,7 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/rpc"
 	"restripe/internal/rpc/rpctest"
+	"restripe/internal/tablet/pebblefs"
 	"restripe/internal/tablet/routing"
 	"restripe/internal/tablet/vfstest"
 )
@@ -268,4 +269,16 @@ func (c *testCluster) newInformedRouter() *routing.Router {
 	_, err := getCountMethod.Call(routing.WithAttemptCheck(c.t.Context(), func() error { return errFound }), router, testTablet, "")
 	assert.ErrorIs(c.t, err, errFound)
 	return router
+}
+
+// These name the files of Pebble.
+const (
+	logSuffix      = ".log"
+	tableSuffix    = ".sst"
+	manifestPrefix = "MANIFEST-"
+)
+
+// newTestFileSystem has no reserve.
+func newTestFileSystem(t *testing.T, base vfs.FS, fail func(error)) *pebblefs.RetryingFS {
+	return pebblefs.NewRetryingFS(t.Context(), base, fail, func() bool { return false })
 }

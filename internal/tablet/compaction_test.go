@@ -9,6 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"restripe/internal/tablet/pebblefs"
 )
 
 // smallFS reports a disk of 256 MiB, which is low on space below 64 MiB. Its tables may use capacityBytes.
@@ -40,8 +42,8 @@ func deleteDuringShortage(t *testing.T, disk *smallFS, tableMiB, availableMiB in
 	_, leader := startCluster(t, 1, 1, HostOptions{Retention: time.Second, FileSystem: disk}).waitForLeader()
 	host := leader.driver.host
 	// Each maintenance pass starts by taking this mutex.
-	host.fileSystem.reserve.mutex.Lock()
-	defer host.fileSystem.reserve.mutex.Unlock()
+	host.maintainer.reserve.mutex.Lock()
+	defer host.maintainer.reserve.mutex.Unlock()
 	getKey := func(index int) []byte { return binary.BigEndian.AppendUint16(nil, uint16(index)) }
 	for batchIndex := range tableMiB {
 		applyWrites(t, leader, func(transaction *Transaction) {
@@ -53,7 +55,7 @@ func deleteDuringShortage(t *testing.T, disk *smallFS, tableMiB, availableMiB in
 	// LogBytes omits the first entry, so that one must be small.
 	applyWrites(t, leader, func(transaction *Transaction) { transaction.Put([]byte("last"), []byte("value")) })
 	waitUntil(t, "the log is truncated", func() bool { return leader.driver.status.Load().LogBytes == 0 })
-	require.NoError(t, host.compactDatabase())
+	require.NoError(t, host.database.compactDatabase())
 	waitUntil(t, "obsolete tables are removed", func() bool {
 		tables := host.database.Metrics().Table
 		return tables.ObsoleteCount == 0 && tables.ZombieCount == 0
@@ -107,8 +109,8 @@ func TestCompactionThatDoesNotFitIsAbortedBeforeTheDiskIsFull(t *testing.T) {
 	t.Parallel()
 	disk := &smallFS{FS: vfs.NewMem()}
 	disk.capacityBytes.Store(64 << 20)
-	fileSystem := &retryingFS{FS: disk, ctx: t.Context(), fail: func(err error) { t.Error(err) }}
-	fileSystem.isServing.Store(true)
+	fileSystem := newTestFileSystem(t, disk, func(err error) { t.Error(err) })
+	fileSystem.StartServing()
 	options := newPebbleOptions()
 	options.FS, options.DisableAutomaticCompactions = fileSystem, true
 	database, err := pebble.Open("database", options)
@@ -121,10 +123,10 @@ func TestCompactionThatDoesNotFitIsAbortedBeforeTheDiskIsFull(t *testing.T) {
 	}
 	require.NoError(t, database.Flush())
 
-	host := &Host{ctx: t.Context(), options: HostOptions{Directory: "database"}, fileSystem: fileSystem, database: database}
+	db := &hostDatabase{DB: database, tasks: newTaskGroup("database"), fileSystem: fileSystem, directory: "database"}
 	compactAsPebbleDoes := func() error { return database.Compact(t.Context(), nil, []byte{tabletTag + 1}, false) }
-	for _, compact := range []func() error{host.compactTables, compactAsPebbleDoes} {
-		require.ErrorIs(t, compact(), errCompactionTooLarge)
+	for _, compact := range []func() error{db.compactTables, compactAsPebbleDoes} {
+		require.ErrorIs(t, compact(), pebblefs.ErrCompactionTooLarge)
 		waitUntil(t, "the output is removed", func() bool {
 			usage, err := disk.GetDiskUsage("database")
 			return err == nil && usage.AvailBytes > 27<<20
@@ -139,7 +141,7 @@ func TestAbortedCompactionsAreLimitedUntilThereIsNewGarbage(t *testing.T) {
 		counter.recordSample((sampleIndex+1)*minGarbageBytes, 0)
 		for range maxAbortedCompactions {
 			require.EqualValues(t, minGarbageBytes, counter.byteCount)
-			counter.recordCompaction(errCompactionTooLarge)
+			counter.recordCompaction(pebblefs.ErrCompactionTooLarge)
 		}
 		require.Zero(t, counter.byteCount)
 	}

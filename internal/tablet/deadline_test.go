@@ -92,11 +92,11 @@ func TestReadIsCheckedAgainIfItsAnswerShowsThatTheTimeWasBehind(t *testing.T) {
 	c := startCluster(t, 3, 3, HostOptions{})
 	c.incrementRange("key", 1, 1)
 	c.waitForCurrentMembers()
-	var isLeaderSilent atomic.Bool
+	var isLeaderUnresponsive atomic.Bool
 	for _, node := range c.nodes {
 		getCountMethod.HandleView(node.host, readCount)
 		getCountMethod.Handle(node.host, func(ctx context.Context, leader *Leader, id RequestID, key string) (int64, error) {
-			if isLeaderSilent.Load() {
+			if isLeaderUnresponsive.Load() {
 				return blockUntilCancelled[string, int64](ctx, key)
 			}
 			return getCount(ctx, leader, id, key)
@@ -105,7 +105,7 @@ func TestReadIsCheckedAgainIfItsAnswerShowsThatTheTimeWasBehind(t *testing.T) {
 	}
 	errExpiredSignature, expiresAt := errors.New("the signature has expired"), time.Now().Add(-time.Minute)
 	for _, isQuorumRead := range []bool{false, true} {
-		isLeaderSilent.Store(isQuorumRead)
+		isLeaderUnresponsive.Store(isQuorumRead)
 		router := c.newInformedRouter()
 		shiftClock(router.GetClock(), -time.Hour)
 		ctx := routing.WithAttemptCheck(t.Context(), func() error {

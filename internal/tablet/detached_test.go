@@ -8,9 +8,11 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/rpc/rpctest"
+	"restripe/internal/tablet/pebblefs"
 )
 
 func findNewestFile(t *testing.T, directory, pattern string) string {
@@ -46,7 +48,7 @@ func TestWritesAfterRemovalOfTheLogSurviveARestart(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := startCluster(t, 1, 1, HostOptions{FileSystem: OSFileSystem})
+			c := startCluster(t, 1, 1, HostOptions{FileSystem: pebblefs.WrapOSFileSystem(vfs.Default)})
 			node := c.nodes[0]
 			// The later rounds reuse the names of the damaged logs.
 			for round := range int64(4) {
@@ -73,7 +75,7 @@ func TestHostStopsWithoutItsDirectoryOrManifest(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := startCluster(t, 1, 1, HostOptions{FileSystem: OSFileSystem})
+			c := startCluster(t, 1, 1, HostOptions{FileSystem: pebblefs.WrapOSFileSystem(vfs.Default)})
 			c.incrementRange("key", 1, 2)
 			c.restartInDirectory(c.nodes[0])
 			c.incrementRange("key", 3, 4)
@@ -91,7 +93,7 @@ func TestHostStopsWithoutItsDirectoryOrManifest(t *testing.T) {
 }
 
 func TestRestartSucceedsAfterRemovalOfAClosedLog(t *testing.T) {
-	c := startCluster(t, 1, 1, HostOptions{FileSystem: OSFileSystem})
+	c := startCluster(t, 1, 1, HostOptions{FileSystem: pebblefs.WrapOSFileSystem(vfs.Default)})
 	directory := c.nodes[0].host.options.Directory
 	firstLog := findNewestFile(t, directory, "*"+logSuffix)
 	for findNewestFile(t, directory, "*"+logSuffix) == firstLog {

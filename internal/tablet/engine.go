@@ -13,10 +13,11 @@ import (
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/topology"
 	"restripe/internal/tablet/kv"
+	"restripe/internal/tablet/pebblefs"
 )
 
 const (
-	// diskFormat 2 adds two optional keys per replica, 3 the optional files of checksumFS, and 4 a format of log
+	// diskFormat 2 adds two optional keys per replica, 3 the optional files of pebblefs.ChecksumFS, and 4 a format of log
 	// entries, so that an upgrade changes only this number.
 	diskFormat       = 4
 	oldestDiskFormat = 1
@@ -46,17 +47,17 @@ func newPebbleOptions() *pebble.Options {
 	return pebbleOptions
 }
 
-func openDatabase(options HostOptions, fileSystem *retryingFS) (*pebble.DB, error) {
-	checksums := &checksumFS{retryingFS: fileSystem, directory: options.Directory}
-	if err := checksums.verifyFiles(); err != nil {
+func openDatabase(options HostOptions, fileSystem *pebblefs.RetryingFS, fail func(error)) (*pebble.DB, error) {
+	checksums := pebblefs.NewChecksumFS(fileSystem, options.Directory)
+	if err := checksums.VerifyFiles(); err != nil {
 		return nil, err
 	}
 	pebbleOptions := newPebbleOptions()
-	pebbleOptions.FS, pebbleOptions.CacheSize, pebbleOptions.Logger = checksums, options.CacheBytes, pebbleLogger{fail: fileSystem.fail}
+	pebbleOptions.FS, pebbleOptions.CacheSize, pebbleOptions.Logger = checksums, options.CacheBytes, pebbleLogger{fail: fail}
 	pebbleOptions.EventListener = &pebble.EventListener{
-		BackgroundError: fileSystem.handleBackgroundError,
+		BackgroundError: fileSystem.HandleBackgroundError,
 		// The default calls Fatalf, which would park the reader instead of returning the error to it.
-		DataCorruption: func(corruption pebble.DataCorruptionInfo) { fileSystem.fail(corruption.Details) },
+		DataCorruption: func(corruption pebble.DataCorruptionInfo) { fail(corruption.Details) },
 	}
 	database, err := pebble.Open(options.Directory, pebbleOptions)
 	if err != nil {

@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/rpc"
+	"restripe/internal/tablet/pebblefs"
 	"restripe/internal/tablet/vfstest"
 )
 
@@ -136,7 +137,7 @@ func TestReserveLetsWritesCommitOnAFullFileSystem(t *testing.T) {
 	t.Parallel()
 	full := &fullFS{FS: vfs.NewMem()}
 	c := startCluster(t, 1, 1, HostOptions{Retention: time.Second, FileSystem: full.injectErrors()})
-	reserve := c.nodes[0].host.fileSystem.reserve
+	reserve := c.nodes[0].host.maintainer.reserve
 	for count := int64(1); count <= reserveFileCount+2; count++ {
 		waitUntil(t, "the reserve is complete", func() bool {
 			_, err := full.Stat(reserve.getPath(reserveFileCount - 1))
@@ -151,12 +152,13 @@ func TestReserveLetsWritesCommitOnAFullFileSystem(t *testing.T) {
 func TestFailedCompactionLeavesTheReserveAlone(t *testing.T) {
 	t.Parallel()
 	full := &fullFS{FS: vfs.NewMem()}
-	fileSystem := &retryingFS{FS: full.injectErrors(), ctx: t.Context(), reserve: &spaceReserve{fileSystem: full, directory: "metadata"}}
-	fileSystem.isServing.Store(true)
+	reserve := &spaceReserve{fileSystem: full, directory: "metadata"}
+	fileSystem := pebblefs.NewRetryingFS(t.Context(), full.injectErrors(), nil, reserve.releaseFile)
+	fileSystem.StartServing()
 	database, err := pebble.Open("metadata", &pebble.Options{FS: fileSystem, DisableAutomaticCompactions: true, Logger: pebbleLogger{}})
 	require.NoError(t, err)
 	defer database.Close()
-	fileSystem.reserve.allocateFiles()
+	reserve.allocateFiles()
 	for range 2 {
 		require.NoError(t, errors.Join(database.Set([]byte("key"), nil, nil), database.Flush()))
 	}

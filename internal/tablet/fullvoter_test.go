@@ -33,7 +33,7 @@ func (node *testNode) limitDisk(capacityBytes int64) (hasFilled *atomic.Bool) {
 		}
 		hasFilled.Store(true)
 		// errorfs reports the removal of a missing reserve file as a success, so the host would repeat the write without a pause.
-		time.Sleep(resourceRetryInterval)
+		time.Sleep(100 * time.Millisecond)
 		return syscall.ENOSPC
 	}))
 	return hasFilled

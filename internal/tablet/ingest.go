@@ -10,6 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"restripe/internal/tablet/pebblefs"
 )
 
 // tableFileCount numbers the tableFiles of this process.
@@ -25,7 +27,7 @@ type tableFile struct {
 // createTableFile uses a name that Pebble deletes when it opens directory.
 func createTableFile(fileSystem vfs.FS, directory string) (*tableFile, error) {
 	path := fileSystem.PathJoin(directory, fmt.Sprintf("temporary.%06d.dbtmp", tableFileCount.Add(1)))
-	file, err := fileSystem.Create(path, compactionCategory)
+	file, err := fileSystem.Create(path, pebblefs.CompactionCategory)
 	if err != nil {
 		return nil, err
 	}

@@ -133,7 +133,7 @@ func (leader *Leader) explainError(err error) error {
 func (leader *Leader) submitAction(ctx context.Context, action func()) error {
 	d := leader.driver
 	return d.submitAction(ctx, func() {
-		if d.leader.Load() == leader && d.replica.HasTenure() {
+		if d.leader.Load() == leader && d.replica.HasLeadership() {
 			action()
 		}
 	})

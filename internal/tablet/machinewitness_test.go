@@ -70,14 +70,14 @@ func TestTimeIsUnconfirmedWhileTwoMachinesDisagree(t *testing.T) {
 			readWitnessTime := func(machine clock.MachineID) (time.Time, bool) { return readTime(machine), true }
 			host, membership := startHostWithMachines(t, voterMachines, 2, readTime, readWitnessTime)
 			isApplied := func() bool {
-				isApplied, _ := host.sampleClocks(membership)
+				isApplied, _ := host.sampler.sampleClocks(membership)
 				return isApplied
 			}
 			for _, hourCount := range []int64{1, -1} {
 				require.Eventually(t, isApplied, time.Minute, clockRetryInterval)
 				skewHours.Store(hourCount)
 				require.False(t, isApplied())
-				require.False(t, host.isConfirmedByCaller(t.Context(), host.clock.GetTime()))
+				require.False(t, host.sampler.isConfirmedByCaller(t.Context(), host.clock.GetTime()))
 				require.WithinDuration(t, time.Now(), host.clock.GetTime(), time.Minute)
 				skewHours.Store(0)
 			}
@@ -147,7 +147,7 @@ func TestWitnessesOutvoteAMachineWithMostVoters(t *testing.T) {
 			host, membership := startHostWithMachines(t, test.voterMachines, 3, readMachineTime, readWitnessTime)
 
 			require.Eventually(t, func() bool {
-				isApplied, isDisputed := host.sampleClocks(membership)
+				isApplied, isDisputed := host.sampler.sampleClocks(membership)
 				return isApplied || isDisputed && test.areWitnessesSilent
 			}, time.Minute, clockRetryInterval)
 			if test.areWitnessesSilent {

@@ -3,11 +3,12 @@ package tablet
 import (
 	"errors"
 	"log/slog"
-	"strings"
+	"sync/atomic"
 	"time"
 
 	"restripe/internal/base/clock"
 	"restripe/internal/tablet/kv"
+	"restripe/internal/tablet/pebblefs"
 	"restripe/internal/tablet/replica"
 )
 
@@ -38,7 +39,7 @@ func (counter *garbageCounter) recordSample(writtenBytes, liveBytes uint64) {
 }
 
 func (counter *garbageCounter) recordCompaction(err error) {
-	if errors.Is(err, errCompactionTooLarge) {
+	if errors.Is(err, pebblefs.ErrCompactionTooLarge) {
 		counter.abortedCompactionCount++
 	}
 	if err == nil || counter.abortedCompactionCount == maxAbortedCompactions {
@@ -46,35 +47,48 @@ func (counter *garbageCounter) recordCompaction(err error) {
 	}
 }
 
+// maintainer frees and reserves the disk space of a host. Its passes run in one goroutine.
+type maintainer struct {
+	tasks       *taskGroup
+	options     *HostOptions
+	database    *hostDatabase
+	reserve     *spaceReserve
+	space       *spaceMonitor
+	listDrivers func() []*driver
+
+	incomingSnapshotCount atomic.Int32
+	// erasedVersions has the last version of HostOptions.ErasureKey that this process has served in each tablet.
+	erasedVersions map[ID]uint64
+}
+
 // runMaintenance refills the reserve, and frees the space of deleted keys, which Pebble does only under further writes.
-func (host *Host) runMaintenance() {
-	defer host.failOnPanic()
+func (m *maintainer) runMaintenance() {
+	defer m.tasks.failOnPanic()
 	// The garbage that an earlier process left is unknown, so it is assumed to be worth a compaction.
 	garbage := garbageCounter{byteCount: minGarbageBytes}
-	eraser := historyEraser{host: host, erasedVersions: map[ID]uint64{}}
-	interval := max(host.options.Retention/maintenancePassesPerRetention, replica.TickInterval)
-	for pause := interval; clock.Sleep(host.ctx, pause) == nil; {
+	interval := max(m.options.Retention/maintenancePassesPerRetention, replica.TickInterval)
+	for pause := interval; clock.Sleep(m.tasks.ctx, pause) == nil; {
 		startedAt := time.Now()
-		host.fileSystem.reserve.allocateFiles()
-		liveBytes, err := host.countLiveBytes()
-		host.space.liveBytes.Store(liveBytes)
-		garbage.recordSample(host.countWrittenBytes(), liveBytes)
+		m.reserve.allocateFiles()
+		liveBytes, err := m.countLiveBytes()
+		m.space.liveBytes.Store(liveBytes)
+		garbage.recordSample(m.database.countWrittenBytes(), liveBytes)
 		// A snapshot is not counted as live until it is installed.
-		if err == nil && host.incomingSnapshotCount.Load() == 0 && host.needsCompaction(liveBytes, garbage.byteCount) {
-			err := host.compactDatabase()
+		if err == nil && m.incomingSnapshotCount.Load() == 0 && m.needsCompaction(liveBytes, garbage.byteCount) {
+			err := m.database.compactDatabase()
 			garbage.recordCompaction(err)
-			if err != nil && host.ctx.Err() == nil {
+			if err != nil && m.tasks.ctx.Err() == nil {
 				slog.Warn("compacting the metadata database failed", "error", err)
 			}
 		}
-		eraser.serveRequests()
-		pause = min(max(interval, idleFactor*time.Since(startedAt)), maxPauseRetentions*host.options.Retention)
+		m.eraseHistory()
+		pause = min(max(interval, idleFactor*time.Since(startedAt)), maxPauseRetentions*m.options.Retention)
 	}
 }
 
-func (host *Host) countLiveBytes() (liveBytes uint64, err error) {
-	source := &pebbleSource{reader: host.database}
-	for _, d := range host.listDrivers() {
+func (m *maintainer) countLiveBytes() (liveBytes uint64, err error) {
+	source := &pebbleSource{reader: m.database}
+	for _, d := range m.listDrivers() {
 		status := d.status.Load()
 		view := kv.View{Source: source, Prefix: replica.GetDataPrefix(getTabletPrefix(d.id), status.Generation)}
 		liveBytes += uint64(view.GetByteCount()) + status.LogBytes
@@ -82,27 +96,17 @@ func (host *Host) countLiveBytes() (liveBytes uint64, err error) {
 	return liveBytes, source.err
 }
 
-// countWrittenBytes returns the size of all batches and ingested tables since the database was opened.
-func (host *Host) countWrittenBytes() uint64 {
-	metrics := host.database.Metrics()
-	writtenBytes := metrics.WAL.BytesIn
-	for level := range metrics.Levels {
-		writtenBytes += metrics.Levels[level].TableBytesIngested
-	}
-	return writtenBytes
-}
-
 // needsCompaction also accepts little garbage on a disk that is low on space, so that deletions let writes resume.
-func (host *Host) needsCompaction(liveBytes, garbageBytes uint64) bool {
-	metrics := host.database.Metrics()
+func (m *maintainer) needsCompaction(liveBytes, garbageBytes uint64) bool {
+	metrics := m.database.Metrics()
 	if metrics.Table.Local.LiveSize+metrics.WAL.Size > maxSpaceAmplification*liveBytes+minGarbageBytes {
 		return true
 	}
-	if !host.space.isLow.Load() {
+	if !m.space.isLow.Load() {
 		return false
 	}
-	usage, err := host.fileSystem.GetDiskUsage(host.options.Directory)
-	minBytes := getMinAvailableBytes(usage.TotalBytes, uint64(host.options.ReservedBytes))
+	usage, err := m.database.fileSystem.GetDiskUsage(m.options.Directory)
+	minBytes := getMinAvailableBytes(usage.TotalBytes, uint64(m.options.ReservedBytes))
 	if err != nil || usage.AvailBytes >= minBytes {
 		return false
 	}
@@ -110,36 +114,31 @@ func (host *Host) needsCompaction(liveBytes, garbageBytes uint64) bool {
 	return garbageBytes >= min(minGarbageBytes, minBytes-usage.AvailBytes) && metrics.WAL.Size < usage.AvailBytes
 }
 
-// flushDatabase writes all committed batches to tables, and starts a new write-ahead log.
-func (host *Host) flushDatabase() error {
-	flushed, err := host.database.AsyncFlush()
-	if err != nil {
-		return err
+// eraseHistory removes the overwritten values of a tablet from the files of a host, after each write of
+// HostOptions.ErasureKey. Such a value stays in the Raft log until its truncation, and in Pebble's logs and tables
+// until their compaction. The request is replicated with the tablet, so a host that was down serves it later.
+func (m *maintainer) eraseHistory() {
+	if m.options.ErasureKey == nil {
+		return
 	}
-	host.fileSystem.closedLogs.Clear()
-	select {
-	case <-flushed:
-		return nil
-	case <-host.ctx.Done():
-		return errHostStopped
-	}
-}
-
-func (host *Host) compactDatabase() error { return host.flushAndCompact(host.compactTables) }
-
-func (host *Host) flushAndCompact(compact func() error) error {
-	// The flush makes every log that exists before it obsolete.
-	names, err := host.fileSystem.List(host.options.Directory)
-	if err != nil {
-		return err
-	}
-	if err := host.flushDatabase(); err != nil {
-		return err
-	}
-	for _, name := range names {
-		if strings.HasSuffix(name, logSuffix) {
-			err = errors.Join(err, host.fileSystem.emptyLog(host.fileSystem.PathJoin(host.options.Directory, name)))
+	for _, d := range m.listDrivers() {
+		status, prefix := d.status.Load(), getTabletPrefix(d.id)
+		view := kv.View{
+			Source: &pebbleSource{reader: m.database}, Prefix: replica.GetDataPrefix(prefix, status.Generation),
+		}
+		// A version is the index of its log entry.
+		_, version := view.Get(m.options.ErasureKey)
+		if version == 0 || version == m.erasedVersions[d.id] || version > status.TruncatedIndex {
+			continue
+		}
+		err := m.database.flushAndCompact(func() error {
+			return m.database.Compact(m.tasks.ctx, prefix, prefix.GetEnd(), false)
+		})
+		if err == nil {
+			m.erasedVersions[d.id] = version
+			slog.Info("erased the overwritten records of a tablet", "tablet", d.id)
+		} else if m.tasks.ctx.Err() == nil {
+			slog.Warn("erasing the overwritten records of a tablet failed", "tablet", d.id, "error", err)
 		}
 	}
-	return errors.Join(err, compact())
 }

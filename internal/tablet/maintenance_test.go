@@ -18,14 +18,14 @@ func startHostWith8MiBOfValues(t *testing.T, disk lowFS) (c *testCluster, leader
 	_, leader = c.waitForLeader()
 	host := leader.driver.host
 	// Each pass starts by taking this mutex.
-	host.fileSystem.reserve.mutex.Lock()
-	resumeMaintenance = sync.OnceFunc(host.fileSystem.reserve.mutex.Unlock)
+	host.maintainer.reserve.mutex.Lock()
+	resumeMaintenance = sync.OnceFunc(host.maintainer.reserve.mutex.Unlock)
 	t.Cleanup(resumeMaintenance)
 	for index := range 128 {
 		applyWrites(t, leader, func(transaction *Transaction) { transaction.Put([]byte{byte(index)}, newRandomValue()) })
 	}
 	waitUntil(t, "the log is truncated", func() bool { return leader.driver.status.Load().LogBytes == 0 })
-	require.NoError(t, host.compactDatabase())
+	require.NoError(t, host.database.compactDatabase())
 	return c, leader, resumeMaintenance
 }
 
@@ -39,7 +39,7 @@ func deleteLeadingKeys(t *testing.T, leader *Leader, keyCount int) {
 
 func waitForEndOfShortage(t *testing.T, host *Host) {
 	waitUntil(t, "the disk is no longer low on space", func() bool {
-		usage, err := host.fileSystem.GetDiskUsage(host.options.Directory)
+		usage, err := host.database.fileSystem.GetDiskUsage(host.options.Directory)
 		return err == nil && usage.AvailBytes >= minWorkingBytes && !host.space.isLow.Load()
 	})
 }

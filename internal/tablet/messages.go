@@ -16,12 +16,12 @@ func (host *Host) newTransport() *transport.Endpoint {
 		GetRestoreEpoch: host.getRestoreEpoch, IsLowOnSpace: host.space.isLow.Load,
 		ListAddresses: host.options.ListAddresses, ListMemberAddresses: host.listMemberAddresses,
 		Deliver: host.deliverMessage, OnSpaceReport: host.space.recordReport,
-		OnBrokenStream: host.checkPeer, OnAppendsDropped: host.reportUnreachable,
+		OnBrokenStream: host.leaderChecker.checkPeer, OnAppendsDropped: host.reportUnreachable,
 	})
 }
 
 func (host *Host) deliverMessage(from topology.Peer, id ID, message replica.Message) (err error) {
-	if host.isFromSilentLeader(from.ID, message) {
+	if host.leaderChecker.isFromUnresponsiveLeader(from.ID, message) {
 		return nil
 	}
 	d := host.getDriver(id)
@@ -34,7 +34,7 @@ func (host *Host) deliverMessage(from topology.Peer, id ID, message replica.Mess
 	case d != nil:
 		d.offerAction(func() { d.replica.Receive(from, message) })
 		if message.IsPreVote() {
-			host.checkPeer(d.status.Load().Leader)
+			host.leaderChecker.checkPeer(d.status.Load().Leader)
 		}
 	case message.Poll != nil:
 		host.answerPollWithoutReplica(id, from, message)

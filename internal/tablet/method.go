@@ -169,7 +169,7 @@ func (d *driver) relayCall(ctx context.Context, request wire.CallRequest) (wire.
 		if member.ID == request.RelayTo {
 			request.Caller = d.host.selectAuditedCaller(ctx, request)
 			if request.RelayTo, request.IsRelayed = 0, true; request.Method == "" {
-				d.host.checkLeaderReplies(member)
+				d.host.leaderChecker.checkLeaderReplies(member)
 			}
 			return wire.CallMethod.Call(ctx, d.host.options.Client, member, request)
 		}

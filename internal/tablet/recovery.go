@@ -96,18 +96,18 @@ func (host *Host) HasLossDeclaration() bool { return host.hasLossDeclaration.Loa
 // epoch, because the membership indexes of different epochs cannot be compared.
 func (host *Host) DeleteTombstones() error {
 	return host.runTask(func() error {
-		ids, err := listTablets(host.database)
+		ids, err := listTablets(host.database.DB)
 		if err != nil || len(ids) == 0 {
 			return err
 		}
-		store := newBatchStore(host.database)
+		store := newBatchStore(host.database.DB)
 		for _, id := range ids {
 			replica.DeleteTombstone(store, getTabletPrefix(id))
 		}
 		if err := store.commitWrites(); err != nil {
 			return err
 		}
-		return host.syncDatabase()
+		return host.database.syncDatabase()
 	})
 }
 

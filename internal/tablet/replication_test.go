@@ -179,7 +179,7 @@ func TestInterruptedSnapshotLeavesNoData(t *testing.T) {
 	_, err := snapshotMethod.CallStream(t.Context(), c.client, node.peer, request, &stream, nil)
 	require.ErrorContains(t, err, "read the length of a frame")
 	require.Zero(t, countStagedKeys())
-	names, err := node.host.fileSystem.List(node.host.options.Directory)
+	names, err := node.host.database.fileSystem.List(node.host.options.Directory)
 	require.NoError(t, err)
 	require.NotContains(t, strings.Join(names, " "), "temporary")
 

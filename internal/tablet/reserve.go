@@ -7,11 +7,13 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"restripe/internal/tablet/pebblefs"
 )
 
 const (
 	reserveFileCount = 8
-	reserveFileBytes = 4 << 20
+	reserveFileBytes = pebblefs.CompactionMarginBytes / 2
 	// The reserve takes at most 1/minCapacityRatio of a file system.
 	minCapacityRatio = 8
 	// minAvailableBytes must be free for a file to be allocated, so that a released one stays released.

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/tablet/pebblefs"
 	"restripe/internal/tablet/vfstest"
 )
 
@@ -26,7 +27,7 @@ func TestCrashDuringManifestRotationOpensWithAllSyncedKeys(t *testing.T) {
 		for _, percent := range []int{0, 50, 100} {
 			clone := vfstest.CrashClone(disk, vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random})
 			// A clone of MemFS can have both names of an unsynced rename, which is atomic on a real file system.
-			markers := listTestFiles(t, clone, "marker."+manifestMarkerName, "")
+			markers := listTestFiles(t, clone, "marker."+"manifest", "")
 			if len(markers) > 1 && len(listTestFiles(t, disk, markers[0], "")) == 0 {
 				clone = replaceTestFile(t, clone, markers[0], nil)
 			}
@@ -49,7 +50,7 @@ func TestCrashDuringManifestRotationOpensWithAllSyncedKeys(t *testing.T) {
 		return nil
 	}))
 	options := newPebbleOptions()
-	options.FS = &checksumFS{retryingFS: &retryingFS{FS: injected, ctx: t.Context(), fail: func(err error) { t.Error(err) }}, directory: testDirectory}
+	options.FS = pebblefs.NewChecksumFS(newTestFileSystem(t, injected, func(err error) { t.Error(err) }), testDirectory)
 	options.Logger, options.MaxManifestFileSize, options.DisableAutomaticCompactions = pebbleLogger{}, 1, true
 	database, err := pebble.Open(testDirectory, options)
 	require.NoError(t, err)

@@ -25,7 +25,7 @@ func TestCallerThatContradictsTheLeadersTimeCausesARound(t *testing.T) {
 		0: true, clock.MaxLag: true, -clock.MaxSkew: true, 200 * time.Millisecond: false, 4 * time.Second: false, -time.Hour: false,
 	} {
 		ctx := context.WithValue(t.Context(), callerClockKey{}, newRemoteClock(now.Add(offset)))
-		require.Equal(t, isConfirmed, host.isConfirmedByCaller(ctx, now.Truncate(time.Microsecond)), "caller offset %v", offset)
+		require.Equal(t, isConfirmed, host.sampler.isConfirmedByCaller(ctx, now.Truncate(time.Microsecond)), "caller offset %v", offset)
 	}
 
 	readingCount.Store(0)

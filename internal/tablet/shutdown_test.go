@@ -32,7 +32,8 @@ func TestReadOfACorruptTableReturnsAndReportsTheFailure(t *testing.T) {
 	t.Parallel()
 	var hasFailed atomic.Bool
 	options := HostOptions{Directory: t.TempDir(), CacheBytes: 1}
-	database, err := openDatabase(options, &retryingFS{FS: vfs.Default, ctx: t.Context(), fail: func(error) { hasFailed.Store(true) }})
+	fail := func(error) { hasFailed.Store(true) }
+	database, err := openDatabase(options, newTestFileSystem(t, vfs.Default, fail), fail)
 	require.NoError(t, err)
 	require.NoError(t, database.Flush())
 	paths, err := filepath.Glob(filepath.Join(options.Directory, "*"+tableSuffix))

@@ -137,8 +137,8 @@ func (host *Host) receiveSnapshot(_ context.Context, request snapshotRequest, pa
 	if d == nil {
 		return errkind.Unavailable.Errorf("tablet %d has no replica on this node", request.Tablet)
 	}
-	host.incomingSnapshotCount.Add(1)
-	defer host.incomingSnapshotCount.Add(-1)
+	host.maintainer.incomingSnapshotCount.Add(1)
+	defer host.maintainer.incomingSnapshotCount.Add(-1)
 	generation := rand.Uint64() | 1
 	prefix := replica.GetDataPrefix(getTabletPrefix(d.id), generation)
 	err := d.stageRecords(payload, prefix)
@@ -170,11 +170,11 @@ func (d *driver) stageRecords(payload io.Reader, prefix kv.Prefix) (err error) {
 		if table, byteCount = nil, 0; finished == nil {
 			return nil
 		}
-		return d.host.runTask(func() error { return finished.ingestInto(d.ctx, d.host.database) })
+		return d.host.runTask(func() error { return finished.ingestInto(d.ctx, d.host.database.DB) })
 	}
 	err = readRecords(payload, func(key, value []byte) (err error) {
 		if table == nil {
-			if table, err = createTableFile(d.host.fileSystem, d.host.options.Directory); err != nil {
+			if table, err = createTableFile(d.host.database.fileSystem, d.host.options.Directory); err != nil {
 				return err
 			}
 		}
@@ -193,7 +193,7 @@ func (d *driver) stageRecords(payload io.Reader, prefix kv.Prefix) (err error) {
 // writeStore commits one batch outside any driver.
 func (host *Host) writeStore(write func(kv.Store)) error {
 	return host.runTask(func() error {
-		store := newBatchStore(host.database)
+		store := newBatchStore(host.database.DB)
 		write(store)
 		err := store.commitWrites()
 		if err != nil {
@@ -201,19 +201,4 @@ func (host *Host) writeStore(write func(kv.Store)) error {
 		}
 		return err
 	})
-}
-
-// runTask waits for task, which has a goroutine of its own because a failing Pebble may never return.
-func (host *Host) runTask(task func() error) error {
-	results := make(chan error, 1)
-	host.startTask(func() {
-		defer host.failOnPanic()
-		results <- task()
-	})
-	select {
-	case err := <-results:
-		return err
-	case <-host.ctx.Done():
-		return errHostStopped
-	}
 }

@@ -2,6 +2,7 @@ package tablet
 
 import (
 	"cmp"
+	"context"
 	"log/slog"
 	"strings"
 	"sync"
@@ -12,6 +13,7 @@ import (
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/topology"
 	"restripe/internal/tablet/kv"
+	"restripe/internal/tablet/pebblefs"
 	"restripe/internal/tablet/replica"
 )
 
@@ -46,6 +48,9 @@ func (level SpaceLevel) IsLow() bool { return level == SpaceLow || level == Spac
 // spaceMonitor knows which hosts are low on space. Each stream of Raft messages reports the state of its sender,
 // so a leader's view of a member that responds is about a second old.
 type spaceMonitor struct {
+	options    *HostOptions
+	fileSystem *pebblefs.RetryingFS
+
 	isLow, isFull, isAmple atomic.Bool
 	// liveBytes is the size of the replicas at the start or at the last maintenance pass.
 	liveBytes atomic.Uint64
@@ -91,39 +96,39 @@ func getCapacityBytes(liveBytes, availableBytes, minBytes uint64) uint64 {
 	return max(liveBytes+availableBytes, unusableBytes+1) - unusableBytes
 }
 
-// runSpaceMonitor keeps the last state while the file system does not report its usage.
-func (host *Host) runSpaceMonitor() {
+// runChecks keeps the last state while the file system does not report its usage.
+func (monitor *spaceMonitor) runChecks(ctx context.Context) {
 	var fullAt time.Time
-	for delay := time.Duration(0); clock.Sleep(host.ctx, delay) == nil; delay = replica.TickInterval {
-		usage, err := host.fileSystem.GetDiskUsage(host.options.Directory)
+	for delay := time.Duration(0); clock.Sleep(ctx, delay) == nil; delay = replica.TickInterval {
+		usage, err := monitor.fileSystem.GetDiskUsage(monitor.options.Directory)
 		if err != nil {
 			continue
 		}
-		minBytes := getMinAvailableBytes(usage.TotalBytes, uint64(host.options.ReservedBytes))
-		if err := host.fileSystem.checkRefusal(host.options.Directory); err != nil && usage.AvailBytes >= minBytes {
-			host.space.refusal.Store(&err)
+		minBytes := getMinAvailableBytes(usage.TotalBytes, uint64(monitor.options.ReservedBytes))
+		if err := monitor.fileSystem.CheckRefusal(monitor.options.Directory); err != nil && usage.AvailBytes >= minBytes {
+			monitor.refusal.Store(&err)
 			usage.AvailBytes = 0
 		} else {
-			host.space.refusal.Store(nil)
+			monitor.refusal.Store(nil)
 		}
 		if usage.AvailBytes < reserveFileBytes {
 			fullAt = time.Now()
 		}
-		host.space.isFull.Store(time.Since(fullAt) < fullHoldDuration)
-		liveBytes := host.space.liveBytes.Load()
-		host.space.capacityBytes.Store(getCapacityBytes(liveBytes, usage.AvailBytes, minBytes))
-		host.space.isAmple.Store(usage.AvailBytes >= minBytes+AmpleSpaceFactor*liveBytes)
+		monitor.isFull.Store(time.Since(fullAt) < fullHoldDuration)
+		liveBytes := monitor.liveBytes.Load()
+		monitor.capacityBytes.Store(getCapacityBytes(liveBytes, usage.AvailBytes, minBytes))
+		monitor.isAmple.Store(usage.AvailBytes >= minBytes+AmpleSpaceFactor*liveBytes)
 		isLow := usage.AvailBytes < minBytes
-		wasLow := host.space.isLow.Swap(isLow)
+		wasLow := monitor.isLow.Swap(isLow)
 		if isLow && !wasLow {
-			slog.Warn("the metadata disk is low on space", "directory", host.options.Directory, "available_bytes", usage.AvailBytes, "min_bytes", minBytes)
+			slog.Warn("the metadata disk is low on space", "directory", monitor.options.Directory, "available_bytes", usage.AvailBytes, "min_bytes", minBytes)
 		}
 	}
 }
 
-func (host *Host) isLowOnSpace(id topology.NodeID) bool {
-	_, isReported := host.space.lowPeers.Load(id)
-	return isReported || id == host.options.Self.ID && host.space.isLow.Load()
+func (monitor *spaceMonitor) isLowOnSpace(id topology.NodeID) bool {
+	_, isReported := monitor.lowPeers.Load(id)
+	return isReported || id == monitor.options.Self.ID && monitor.isLow.Load()
 }
 
 // CheckVoterSpace returns nil if the tablet can lose the voters that are low on space, since every voter stores
@@ -156,13 +161,13 @@ func CheckVoterSpace(members []Member, isLow func(topology.NodeID) bool) error {
 // and errkind.Unavailable if a quorum needs one of them because others do not respond.
 func (transaction *Transaction) CheckSpace() error {
 	leader := transaction.leader
-	return CheckVoterSpace(*leader.members.Load(), leader.driver.host.isLowOnSpace)
+	return CheckVoterSpace(*leader.members.Load(), leader.driver.host.space.isLowOnSpace)
 }
 
 // ListMembersLowOnSpace returns the members whose latest report says that their disk is low on space.
 func (leader *Leader) ListMembersLowOnSpace() (ids []topology.NodeID) {
 	for _, member := range *leader.members.Load() {
-		if leader.driver.host.isLowOnSpace(member.Peer.ID) {
+		if leader.driver.host.space.isLowOnSpace(member.Peer.ID) {
 			ids = append(ids, member.Peer.ID)
 		}
 	}

@@ -84,7 +84,7 @@ func TestLeaderLearnsWhichFollowersAreLowOnSpace(t *testing.T) {
 	leaderNode, _ := c.waitForLeader()
 	followers := slices.DeleteFunc(slices.Clone(c.nodes), func(node *testNode) bool { return node == leaderNode })
 	followers[0].host.space.isLow.Store(true)
-	waitUntil(t, "the leader has the report", func() bool { return leaderNode.host.isLowOnSpace(followers[0].peer.ID) })
+	waitUntil(t, "the leader has the report", func() bool { return leaderNode.host.space.isLowOnSpace(followers[0].peer.ID) })
 	c.waitForGrowResult("")
 
 	followers[1].host.space.isLow.Store(true)

@@ -110,7 +110,7 @@ func (host *Host) runSyncer() {
 			continue
 		}
 		startedAt := time.Now()
-		if err := host.syncDatabase(); err != nil {
+		if err := host.database.syncDatabase(); err != nil {
 			host.fail(fmt.Errorf("sync the write-ahead log: %w", err))
 			return
 		}

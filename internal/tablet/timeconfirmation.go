@@ -8,6 +8,7 @@ import (
 
 	"restripe/internal/base/clock"
 	"restripe/internal/base/wakeup"
+	"restripe/internal/tablet/transport"
 	"restripe/internal/tablet/wire"
 )
 
@@ -25,8 +26,15 @@ type timeRequest struct {
 	isConfirmed chan struct{}
 }
 
-// clockSampler is the state that a host shares with its goroutine runClockSampler.
+// clockSampler sets the cluster time of a host in the goroutine runClockSampler.
 type clockSampler struct {
+	ctx                context.Context
+	options            *HostOptions
+	clock              *clock.Shared
+	transport          *transport.Endpoint
+	listDrivers        func() []*driver
+	hasLossDeclaration func() bool
+
 	signal wakeup.Signal
 	// callLocks allows one call per peer, so that frequent rounds do not accumulate calls to a paused peer.
 	callLocks keyLocks
@@ -48,7 +56,7 @@ func (sampler *clockSampler) takeRequests() []timeRequest {
 
 // isConfirmedByCaller reports whether the clock of the caller in ctx agrees with now, and shows that it is not behind.
 // Background work has the host's own machine as its caller.
-func (host *Host) isConfirmedByCaller(ctx context.Context, now time.Time) bool {
+func (sampler *clockSampler) isConfirmedByCaller(ctx context.Context, now time.Time) bool {
 	caller, _ := ctx.Value(callerClockKey{}).(wire.WallClock)
 	if caller == (wire.WallClock{}) {
 		caller = wire.ReadWallClock()
@@ -60,12 +68,12 @@ func (host *Host) isConfirmedByCaller(ctx context.Context, now time.Time) bool {
 	case caller.Machine != clock.GetMachineID():
 		return -clock.MaxSkew <= lag && lag <= clock.MaxLag
 	}
-	return !host.sampler.hasOtherMachines.Load() && lag <= clock.MaxSkew
+	return !sampler.hasOtherMachines.Load() && lag <= clock.MaxSkew
 }
 
 // confirmTime returns once a quorum has set the host's clock, in a round that started after the call.
 func (leader *Leader) confirmTime(ctx context.Context) error {
-	sampler, request := &leader.driver.host.sampler, timeRequest{ctx: ctx, leader: leader, isConfirmed: make(chan struct{})}
+	sampler, request := leader.driver.host.sampler, timeRequest{ctx: ctx, leader: leader, isConfirmed: make(chan struct{})}
 	sampler.mutex.Lock()
 	sampler.requests = append(sampler.requests, request)
 	sampler.mutex.Unlock()

@@ -3,12 +3,9 @@ package tablet
 import (
 	"bytes"
 	"context"
-	"log/slog"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-
-	"restripe/internal/base/clock"
 )
 
 const (
@@ -22,7 +19,7 @@ const (
 // drops it, which only further writes cause, so a range with many of them is compacted in the background.
 func ViewListing[T any](ctx context.Context, leader *Leader, read func(Reader) (T, error)) (T, error) {
 	return View(ctx, leader, func(reader Reader) (T, error) {
-		reader.(*stateReader).source.sparseRanges = leader.driver.host.sparseRanges
+		reader.(*stateReader).source.sparseRanges = leader.driver.host.database.sparseRanges
 		return read(reader)
 	})
 }
@@ -39,21 +36,5 @@ func (source *pebbleSource) reportIfSparse(iterator *pebble.Iterator, start, end
 	select {
 	case source.sparseRanges <- keyRange{bytes.Clone(start), append(bytes.Clone(end), 0)}:
 	default:
-	}
-}
-
-func (host *Host) compactSparseRanges() {
-	defer host.failOnPanic()
-	for {
-		select {
-		case <-host.ctx.Done():
-			return
-		case sparse := <-host.sparseRanges:
-			startedAt := time.Now()
-			if err := host.database.Compact(host.ctx, sparse.start, sparse.end, false); err != nil && host.ctx.Err() == nil {
-				slog.Warn("compacting a range of the metadata database failed", "error", err)
-			}
-			_ = clock.Sleep(host.ctx, max(minCompactionPause, idleFactor*time.Since(startedAt)))
-		}
 	}
 }

@@ -111,7 +111,7 @@ func attemptUpdate[T any](
 	switch {
 	case readErr != nil || result.Status != kv.StatusUnknown:
 		return value, result, readErr
-	case needsTime && !isTimeConfirmed && !leader.driver.host.isConfirmedByCaller(ctx, transaction.GetTime()):
+	case needsTime && !isTimeConfirmed && !leader.driver.host.sampler.isConfirmedByCaller(ctx, transaction.GetTime()):
 		return value, result, errTimeUnconfirmed
 	case err != nil && (id.IsZero() || !isDefinitive(err) || ctx.Err() != nil):
 		return value, result, err

@@ -28,10 +28,10 @@ const (
 func getSequenceKey(index int) []byte { return fmt.Appendf(nil, "key%02d", index) }
 
 func openTestDatabase(t *testing.T, disk vfs.FS) (*pebble.DB, error) {
-	fileSystem := &retryingFS{FS: disk, ctx: t.Context(), fail: func(error) {}, reserve: &spaceReserve{fileSystem: disk, directory: testDirectory}}
+	ignoreFailure := func(error) {}
 	options := HostOptions{Directory: testDirectory, CacheBytes: 1 << 20}
 	options.Self.ID = 1
-	return openDatabase(options, fileSystem)
+	return openDatabase(options, newTestFileSystem(t, disk, ignoreFailure), ignoreFailure)
 }
 
 // writeSequence returns the disk of a power loss, with 2 keys in each of 2 tables and of 3 unflushed logs. It calls

@@ -103,7 +103,7 @@ func (c *checker) submitRead(node *simulatedNode) {
 
 func (c *checker) runOnLeader(node *simulatedNode, action func(*Replica)) {
 	c.simulator.runOnNode(node, func() {
-		if node.replica != nil && node.replica.HasTenure() {
+		if node.replica != nil && node.replica.HasLeadership() {
 			action(node.replica)
 		}
 	})
@@ -118,8 +118,8 @@ func (c *checker) checkStep(node *simulatedNode, output Output) {
 			c.checkLeader(node, envelope.Message.Raft.Body)
 		}
 	}
-	if output.IsTenureStarted {
-		c.simulator.counts["tenures"]++
+	if output.IsLeadershipStarted {
+		c.simulator.counts["leaderships"]++
 	}
 	if node.replica.storage.hasDiverged {
 		c.simulator.failRun("divergence: %s has stopped", node.peer.Address)

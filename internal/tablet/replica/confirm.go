@@ -40,7 +40,7 @@ type ConfirmerOutput struct {
 	IsRoundStarted bool
 }
 
-// ReadConfirmer confirms the reads of one tenure, with one round in flight. It is not safe for concurrent use.
+// ReadConfirmer confirms the reads of one leadership, with one round in flight. It is not safe for concurrent use.
 type ReadConfirmer struct {
 	self   topology.NodeID
 	status *Status
@@ -54,7 +54,7 @@ type ReadConfirmer struct {
 	spareCount int
 }
 
-// NewReadConfirmer takes the status of the Flush that has started the tenure.
+// NewReadConfirmer takes the status of the Flush that has started the leadership.
 func NewReadConfirmer(self topology.NodeID, status *Status) *ReadConfirmer {
 	return &ReadConfirmer{self: self, status: status, confirmedRounds: map[topology.NodeID]uint64{}}
 }
@@ -68,7 +68,7 @@ func (c *ReadConfirmer) IsConfirming() bool { return len(c.confirmingReads) > 0 
 
 func (c *ReadConfirmer) isLeading() bool { return c.status.Leader.ID == c.self }
 
-// SetStatus takes the status of each later Flush that does not end the tenure.
+// SetStatus takes the status of each later Flush that does not end the leadership.
 func (c *ReadConfirmer) SetStatus(status *Status) ConfirmerOutput {
 	previous := c.status
 	c.status = status
@@ -85,7 +85,7 @@ func (c *ReadConfirmer) AddRead(complete func()) ConfirmerOutput {
 	return c.advanceRound()
 }
 
-// ReceiveResponse takes a Confirmation with IsResponse. Round numbers are unique within a term, which has one tenure.
+// ReceiveResponse takes a Confirmation with IsResponse. Round numbers are unique within a term, which has one leadership.
 func (c *ReadConfirmer) ReceiveResponse(from topology.NodeID, response Confirmation) ConfirmerOutput {
 	if c.IsConfirming() && response.Term == c.status.Term && response.Round == c.round {
 		c.confirmedRounds[from] = c.round

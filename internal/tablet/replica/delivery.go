@@ -39,7 +39,7 @@ func (r *Replica) getDeliveryReport(message *raftpb.Message) *EntryID {
 
 // noteDeliveryReport takes each heartbeat response and keep-alive of a follower. last is nil if it has no report.
 func (r *Replica) noteDeliveryReport(from topology.NodeID, last *EntryID) {
-	if r.tenure == nil || r.role != raft.StateLeader {
+	if r.leaderState == nil || r.role != raft.StateLeader {
 		return
 	}
 	follower := r.pacing.getFollower(from)

@@ -52,9 +52,9 @@ func (r *Replica) tickLeader() {
 	r.raftTickCount++
 	r.observeNode()
 	isHeard := func(id topology.NodeID) bool {
-		return id == r.options.Self.ID || r.tick-max(r.tenure.responseTicks[id], r.leaderTick) < checkQuorumTicks
+		return id == r.options.Self.ID || r.tick-max(r.leaderState.responseTicks[id], r.leaderTick) < checkQuorumTicks
 	}
-	if r.tenure == nil || r.role != raft.StateLeader {
+	if r.leaderState == nil || r.role != raft.StateLeader {
 		return
 	}
 	if r.storage.Membership.HasQuorum(isHeard) {
@@ -67,11 +67,11 @@ func (r *Replica) tickLeader() {
 	}
 }
 
-// TickWithoutTimeouts is a Tick that does not count toward an election or the end of a tenure.
+// TickWithoutTimeouts is a Tick that does not count toward an election or the end of a leadership.
 func (r *Replica) TickWithoutTimeouts() {
 	r.leaderTick++
 	r.campaignTick++
-	if t := r.tenure; t != nil {
+	if t := r.leaderState; t != nil {
 		t.suspendedTick++
 		for id := range t.responseTicks {
 			t.responseTicks[id]++
@@ -188,7 +188,7 @@ func (r *Replica) receiveRaft(message *raftpb.Message) {
 	}
 	switch kind := message.GetType(); {
 	case isLeaderMessage(message) && message.GetTerm() >= r.term:
-		r.endTenure()
+		r.endLeadership()
 		r.noteLeaderContact()
 	case kind == raftpb.MsgPreVote && message.GetTerm() > r.term:
 		r.notePreVoteRequest(message)
@@ -201,13 +201,13 @@ func (r *Replica) receiveRaft(message *raftpb.Message) {
 	case kind == raftpb.MsgTimeoutNow:
 		r.timeoutNow = message
 		return
-	case r.tenure != nil && (kind == raftpb.MsgAppResp || kind == raftpb.MsgHeartbeatResp):
-		r.tenure.responseTicks[from] = r.tick
-		delete(r.tenure.divergedIDs, from)
+	case r.leaderState != nil && (kind == raftpb.MsgAppResp || kind == raftpb.MsgHeartbeatResp):
+		r.leaderState.responseTicks[from] = r.tick
+		delete(r.leaderState.divergedIDs, from)
 	}
 	r.stepNode(message)
 	if message.GetType() == raftpb.MsgVote && r.node.BasicStatus().GetVote() == uint64(from) {
-		r.endTenure()
+		r.endLeadership()
 		r.resetElectionTimer()
 	}
 }

@@ -23,12 +23,12 @@ func (r *Replica) mayLead() bool {
 	return r.recovery == nil && !r.isFormerMember() && !r.storage.hasDiverged && r.tick >= r.abstentionEndTick
 }
 
-// stepDownUnlessAllowed ends the tenure or the campaign of a replica that may not lead.
+// stepDownUnlessAllowed ends the leadership or the campaign of a replica that may not lead.
 func (r *Replica) stepDownUnlessAllowed() {
 	if r.mayLead() {
 		return
 	}
-	r.endTenure()
+	r.endLeadership()
 	if r.role != raft.StateFollower {
 		r.raiseTerm(r.term + 1)
 	}

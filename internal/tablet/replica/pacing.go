@@ -88,7 +88,7 @@ func (r *Replica) sendAppend(message *raftpb.Message) {
 	to := topology.NodeID(message.GetTo())
 	follower := r.pacing.getFollower(to)
 	// Elections and handovers wait for the commit of a term's first entry and of membership changes.
-	isSteady := r.isLeading() && follower.isReplicating && follower.sentCommit >= max(r.tenure.termStartIndex, r.tenure.changeIndex)
+	isSteady := r.isLeading() && follower.isReplicating && follower.sentCommit >= max(r.leaderState.termStartIndex, r.leaderState.changeIndex)
 	// The next append or heartbeat carries the commit index. One append in a tick suffices to detect a loss.
 	mayRevealLoss := follower.appendTick != r.tick && follower.match < message.GetIndex()
 	if isSteady && len(message.GetEntries()) == 0 && !mayRevealLoss || r.isRepetition(follower, message) {

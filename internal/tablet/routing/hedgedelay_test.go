@@ -63,7 +63,7 @@ func TestQuorumReadWaitsWhileTheLeaderAnswersOtherCalls(t *testing.T) {
 				r.noteLeaderReply(wire.CallReply{})
 			}
 		}()
-		require.NoError(t, r.waitForLeaderSilence(t.Context(), startedAt))
+		require.NoError(t, r.waitForUnresponsiveLeader(t.Context(), startedAt))
 		require.Equal(t, time.Second+minQuorumReadDelay, time.Since(startedAt))
 	})
 }
@@ -76,7 +76,7 @@ func TestRepliesToProbesDoNotPostponeAQuorumRead(t *testing.T) {
 			defer r.mutex.Unlock()
 			r.handleProbeReply(path{}, wire.CallReply{IsLeader: true, Leader: topology.Peer{ID: 1}})
 		})
-		require.NoError(t, r.waitForLeaderSilence(t.Context(), startedAt))
+		require.NoError(t, r.waitForUnresponsiveLeader(t.Context(), startedAt))
 		require.Equal(t, minQuorumReadDelay, time.Since(startedAt))
 	})
 }

@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -27,8 +28,8 @@ type outage struct {
 	refusalDuration, noQuorumDuration time.Duration
 	// electionDuration is the time during which a quorum has answered. For recoveryDuration of it, they awaited other voters.
 	electionDuration, recoveryDuration time.Duration
-	// cause, unless it is empty, fails the waiting calls. It was last confirmed at confirmedAt.
-	cause       string
+	// cause, unless it is nil, fails the waiting calls. It was last confirmed at confirmedAt.
+	cause       error
 	confirmedAt time.Time
 }
 
@@ -37,7 +38,7 @@ func (o *outage) resumeProbing() {
 	if time.Since(o.confirmedAt) > outageMemory {
 		*o = outage{}
 	}
-	o.cause, o.refusalDuration = "", 0
+	o.cause, o.refusalDuration = nil, 0
 }
 
 // assessOutage accounts for one probe round. It requires r.mutex.
@@ -56,30 +57,30 @@ func (r *route) assessOutage() {
 		o.refusalDuration = 0
 	}
 	awaited, recordFailure := r.listAwaitedAddresses(answering), r.findRecordFailure(answering)
-	isRecovering := hasQuorum && (len(awaited) > 0 || recordFailure != "")
+	isRecovering := hasQuorum && (len(awaited) > 0 || recordFailure != nil)
 	if isRecovering {
 		o.recoveryDuration += probeInterval
 	}
 	switch memberCount := len(r.membership.Peers); {
 	case o.refusalDuration >= refusalTimeout && !r.mayFindLeader():
-		o.cause = fmt.Sprintf("%d of its %d members refuse connections, which leaves no quorum (no answer from %s)",
+		o.cause = fmt.Errorf("%d of its %d members refuse connections, which leaves no quorum (no answer from %s)",
 			len(refusing), memberCount, r.joinAbsentAddresses(answering))
 	case o.noQuorumDuration > noQuorumTimeout && memberCount == 0:
-		o.cause = "none of its members answers"
+		o.cause = errors.New("none of its members answers")
 	case o.noQuorumDuration > noQuorumTimeout:
-		o.cause = fmt.Sprintf("only %d of its %d members answer, which is not a quorum (no answer from %s)",
+		o.cause = fmt.Errorf("only %d of its %d members answer, which is not a quorum (no answer from %s)",
 			len(answering), memberCount, r.joinAbsentAddresses(answering))
-	case isRecovering && o.recoveryDuration > noQuorumTimeout && recordFailure != "":
-		o.cause = fmt.Sprintf("%d of its %d members answer, and wait for other nodes to rule out old disks: %s",
+	case isRecovering && o.recoveryDuration > noQuorumTimeout && recordFailure != nil:
+		o.cause = fmt.Errorf("%d of its %d members answer, and wait for other nodes to rule out old disks: %w",
 			len(answering), memberCount, recordFailure)
 	case isRecovering && o.recoveryDuration > noQuorumTimeout:
-		o.cause = fmt.Sprintf("%d of its %d members answer, and wait for %s to rule out an old disk: "+
+		o.cause = fmt.Errorf("%d of its %d members answer, and wait for %s to rule out an old disk: "+
 			"start those servers, or run `restripe node declare-lost %s --risk-losing-writes`",
 			len(answering), memberCount, strings.Join(awaited, ", "), strings.Join(awaited, " "))
 	case o.electionDuration > noElectionTimeout:
-		o.cause = fmt.Sprintf("%d of its %d members answer, but they have elected none in %v", len(answering), memberCount, noElectionTimeout)
+		o.cause = fmt.Errorf("%d of its %d members answer, but they have elected none in %v", len(answering), memberCount, noElectionTimeout)
 	default:
-		o.cause = ""
+		o.cause = nil
 		return
 	}
 	o.confirmedAt = time.Now()
@@ -90,7 +91,7 @@ func (r *route) classifyMembers() (answering, refusing []topology.NodeID) {
 	for _, member := range r.membership.Peers {
 		switch state := r.probes[path{node: member}]; {
 		case state == nil:
-		case (state.result == resultFollower || state.result == resultLeader) && state.silence < abandonPathDelay:
+		case (state.result == resultFollower || state.result == resultLeader) && state.unansweredDuration < abandonPathDelay:
 			answering = append(answering, member.ID)
 		case state.result == resultRefused && !state.isInFlight:
 			refusing = append(refusing, member.ID)
@@ -126,17 +127,17 @@ func (r *route) listAwaitedAddresses(answering []topology.NodeID) (addresses []s
 	return slices.Compact(addresses)
 }
 
-// findRecordFailure returns why the recovery of another member cannot count an answering member, or "".
-func (r *route) findRecordFailure(answering []topology.NodeID) string {
+// findRecordFailure returns why the recovery of another member cannot count an answering member, or nil.
+func (r *route) findRecordFailure(answering []topology.NodeID) error {
 	for _, member := range r.membership.Peers {
 		if !slices.Contains(answering, member.ID) {
 			continue
 		}
-		if failure := r.probes[path{node: member}].recordFailure; failure != "" {
+		if failure := r.probes[path{node: member}].recordFailure; failure != nil {
 			return failure
 		}
 	}
-	return ""
+	return nil
 }
 
 // mayFindLeader reports whether a probe in flight could still show a newer membership, or a relay.

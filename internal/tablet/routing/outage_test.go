@@ -12,7 +12,7 @@ import (
 var (
 	refusingMember  = probeState{result: resultRefused}
 	answeringMember = probeState{result: resultFollower}
-	pausedMember    = probeState{isInFlight: true, result: resultTimeout, silence: probeTimeout}
+	pausedMember    = probeState{isInFlight: true, result: resultTimeout, unansweredDuration: probeTimeout}
 	// restartedMember refused the last probe, and has accepted the current one.
 	restartedMember = probeState{isInFlight: true, result: resultRefused}
 )
@@ -31,7 +31,7 @@ func newProbedRoute(states ...probeState) *route {
 }
 
 func measureOutageDelay(r *route) (delay time.Duration) {
-	for r.outage.cause = ""; r.outage.cause == ""; delay += probeInterval {
+	for r.outage.cause = nil; r.outage.cause == nil; delay += probeInterval {
 		r.assessOutage()
 	}
 	return delay
@@ -53,7 +53,7 @@ func TestOutageIsReportedAsSoonAsItsEvidenceAllows(t *testing.T) {
 	} {
 		r := newProbedRoute(test.states...)
 		require.InDelta(t, test.expectedDelay, measureOutageDelay(r), float64(probeInterval), name)
-		require.Contains(t, r.outage.cause, test.expectedCause, name)
+		require.ErrorContains(t, r.outage.cause, test.expectedCause, name)
 	}
 }
 
@@ -72,5 +72,5 @@ func TestOutageNamesTheVotersThatARecoveryAwaits(t *testing.T) {
 	states[4].absentVoters = []topology.Peer{{ID: 2, Address: "b:1"}, {ID: 1, Address: "a:1"}, {ID: 3, Address: "c:1"}}
 	r := newProbedRoute(states...)
 	require.InDelta(t, noQuorumTimeout, measureOutageDelay(r), float64(probeInterval))
-	require.Contains(t, r.outage.cause, "`restripe node declare-lost a:1 b:1 --risk-losing-writes`")
+	require.ErrorContains(t, r.outage.cause, "`restripe node declare-lost a:1 b:1 --risk-losing-writes`")
 }

@@ -50,14 +50,14 @@ type probeState struct {
 	cancel     context.CancelFunc
 	// result is that of the last probe that ended.
 	result probeResult
-	// silence is the probing time since the path last gave a reply or an error.
-	silence time.Duration
+	// unansweredDuration is the probing time since the path last gave a reply or an error.
+	unansweredDuration time.Duration
 	// quickProbeAt follows the last probe by a multiple of its round trip, so that a loaded machine gets few quick probes.
 	quickProbeAt time.Time
 	// absentVoters are those for which the node's recovery was waiting at its last reply.
 	absentVoters []topology.Peer
 	// recordFailure is wire.CallReply.RecordFailure of that reply.
-	recordFailure string
+	recordFailure error
 }
 
 func classifyProbe(reply wire.CallReply, err error) probeResult {
@@ -167,11 +167,13 @@ func (r *route) advanceTimeouts() {
 		if !state.isInFlight {
 			continue
 		}
-		if state.silence += probeInterval; state.silence%probeTimeout == 0 {
+		state.unansweredDuration += probeInterval
+		if state.unansweredDuration%probeTimeout == 0 {
 			state.cancel()
 		}
 	}
-	if r.assessOutage(); r.outage.cause != "" {
+	r.assessOutage()
+	if r.outage.cause != nil {
 		// The tablet may come back from backups, with a lower term and an older membership.
 		r.term, r.membership.Index = 0, 0
 		r.replaceTarget(nil)
@@ -180,7 +182,7 @@ func (r *route) advanceTimeouts() {
 
 func (r *route) isFailing(p path, delay time.Duration) bool {
 	state := r.probes[p]
-	return state != nil && (state.result == resultRefused || state.result == resultFailed || state.silence >= delay)
+	return state != nil && (state.result == resultRefused || state.result == resultFailed || state.unansweredDuration >= delay)
 }
 
 // startProbe keeps at most one probe in flight on each path.
@@ -201,8 +203,9 @@ func (r *route) startProbe(p path) {
 		reply, err := r.sendRequest(ctx, p, wire.CallRequest{})
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		if state.isInFlight, state.result = false, classifyProbe(reply, err); state.result != resultTimeout {
-			state.silence = 0
+		state.isInFlight, state.result = false, classifyProbe(reply, err)
+		if state.result != resultTimeout {
+			state.unansweredDuration = 0
 		}
 		roundTrip := time.Since(sentAt)
 		state.quickProbeAt = time.Now().Add(latency.LateFactor * roundTrip)
@@ -213,7 +216,10 @@ func (r *route) startProbe(p path) {
 			}
 		}
 		if err == nil {
-			state.absentVoters, state.recordFailure = reply.AbsentVoters, reply.RecordFailure
+			state.absentVoters, state.recordFailure = reply.AbsentVoters, nil
+			if reply.RecordFailure != "" {
+				state.recordFailure = errors.New(reply.RecordFailure)
+			}
 			r.handleProbeReply(p, reply)
 		} else if errors.Is(err, rpc.ErrWrongNode) {
 			// Members may have exchanged their addresses.

@@ -31,7 +31,7 @@ func CallView[Response any](ctx context.Context, router *Router, id wire.ID, met
 	stepCount := router.clock.CountForwardSteps()
 	router.quorumReadDelay.recordView()
 	timer := time.AfterFunc(r.getQuorumReadDelay(startedAt), func() {
-		if r.waitForLeaderSilence(ctx, startedAt) != nil {
+		if r.waitForUnresponsiveLeader(ctx, startedAt) != nil {
 			return
 		}
 		r.noteQuorumRead()
@@ -108,7 +108,7 @@ func (r *route) getQuorumReadDelay(startedAt time.Time) time.Duration {
 	return timeout - min(time.Since(startedAt), time.Since(r.callAnsweredAt))
 }
 
-func (r *route) waitForLeaderSilence(ctx context.Context, startedAt time.Time) error {
+func (r *route) waitForUnresponsiveLeader(ctx context.Context, startedAt time.Time) error {
 	for delay := r.getQuorumReadDelay(startedAt); delay > 0; delay = r.getQuorumReadDelay(startedAt) {
 		if err := clock.Sleep(ctx, delay); err != nil {
 			return err

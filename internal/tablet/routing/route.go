@@ -93,8 +93,8 @@ func (r *route) waitForTarget(ctx context.Context) (*target, uint64, error) {
 		if destination, baseIndex, changed = r.getTarget(); destination != nil {
 			return destination, baseIndex, nil
 		}
-		if cause := r.getOutageCause(); mayFail && cause != "" {
-			return nil, 0, errkind.Unavailable.Errorf("tablet %d has no leader: %s", r.id, cause)
+		if cause := r.getOutageCause(); mayFail && cause != nil {
+			return nil, 0, errkind.Unavailable.Errorf("tablet %d has no leader: %w", r.id, cause)
 		}
 	}
 }
@@ -115,7 +115,7 @@ func (r *route) getTarget() (destination *target, baseIndex uint64, changed <-ch
 	return destination, baseIndex, r.changed
 }
 
-func (r *route) getOutageCause() string {
+func (r *route) getOutageCause() error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return r.outage.cause

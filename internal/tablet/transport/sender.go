@@ -19,8 +19,8 @@ import (
 
 const (
 	addressCallTimeout = time.Second
-	// senderSilenceTimeout exceeds the time within which the root accepts or refuses a node's new address.
-	senderSilenceTimeout = 12 * time.Second
+	// unresponsiveSenderTimeout exceeds the time within which the root accepts or refuses a node's new address.
+	unresponsiveSenderTimeout = 12 * time.Second
 )
 
 // addressMethod returns the address under which the host sends its messages.
@@ -35,8 +35,8 @@ type incarnation uint64
 type senderTable struct {
 	// addresses maps a topology.NodeID to its admitted address.
 	addresses sync.Map
-	// silentSince maps a topology.Peer that blocks another's admission to the time.Time of its first unanswered call.
-	silentSince sync.Map
+	// unresponsiveSince maps a topology.Peer that blocks another's admission to the time.Time of its first unanswered call.
+	unresponsiveSince sync.Map
 	// incarnations maps a topology.Peer to the incarnation that has last sent from it.
 	incarnations sync.Map
 	// replaced has a key for each incarnation whose admission has passed to another address.
@@ -58,7 +58,7 @@ func (endpoint *Endpoint) admitSender(ctx context.Context, sender topology.Peer,
 		return errSenderReplaced.Errorf("a server on a copy of this directory has acted as node %s since this one started: start only one of them", sender.ID)
 	}
 	endpoint.senders.incarnations.Store(sender, senderIncarnation)
-	endpoint.senders.silentSince.Delete(sender)
+	endpoint.senders.unresponsiveSince.Delete(sender)
 	admitted, isKnown := endpoint.senders.addresses.Load(sender.ID)
 	if admitted == sender.Address {
 		return nil
@@ -92,11 +92,11 @@ func (endpoint *Endpoint) mayReplaceSender(ctx context.Context, former, sender t
 	case ctx.Err() != nil:
 		return false
 	case err == nil:
-		endpoint.senders.silentSince.Delete(former)
+		endpoint.senders.unresponsiveSince.Delete(former)
 		return address == sender.Address
 	case isRecorded || errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, rpc.ErrWrongNode):
 		return true
 	}
-	since, _ := endpoint.senders.silentSince.LoadOrStore(former, time.Now())
-	return time.Since(since.(time.Time)) >= senderSilenceTimeout
+	since, _ := endpoint.senders.unresponsiveSince.LoadOrStore(former, time.Now())
+	return time.Since(since.(time.Time)) >= unresponsiveSenderTimeout
 }

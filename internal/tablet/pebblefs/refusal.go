@@ -1,4 +1,4 @@
-package tablet
+package pebblefs
 
 import (
 	"errors"
@@ -40,8 +40,8 @@ func (recorder *refusalRecorder) recordRefusal(err error) {
 	recorder.latest.Store(&refusedWrite{err, time.Now()})
 }
 
-// checkRefusal returns the reason why the free bytes that the file system reports for directory are unusable, or nil.
-func (fileSystem *retryingFS) checkRefusal(directory string) error {
+// CheckRefusal returns the reason why the free bytes that the file system reports for directory are unusable, or nil.
+func (fileSystem *RetryingFS) CheckRefusal(directory string) error {
 	if checker, hasInodes := fileSystem.FS.(inodeChecker); hasInodes && checker.lacksInodes(directory) {
 		return errNoInodes
 	}

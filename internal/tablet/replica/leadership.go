@@ -16,10 +16,10 @@ const maxSuspendedTicks = 30
 // targetBatchBytes is the size at which a batch takes no further command.
 const targetBatchBytes = maxAppendBytes
 
-// A tenure is a run of terms led by one replica, between which no other leader committed an entry.
+// A leadership is a run of terms led by one replica, between which no other leader committed an entry.
 // The leader's log only grows during it, so a batch's index identifies it. A member's restart
-// ends the term but, normally, not the tenure.
-type tenure struct {
+// ends the term but, normally, not the leadership.
+type leaderState struct {
 	isStarted bool
 	// suspendedTick is when the last term ended, and campaignTerm the term of the last retry.
 	suspendedTick, campaignTerm uint64
@@ -47,59 +47,59 @@ type proposal struct {
 
 // isLeading reports whether Raft would accept proposals now.
 func (r *Replica) isLeading() bool {
-	return r.tenure != nil && r.role == raft.StateLeader && r.storage.Applied >= r.tenure.termStartIndex
+	return r.leaderState != nil && r.role == raft.StateLeader && r.storage.Applied >= r.leaderState.termStartIndex
 }
 
-// HasTenure reports whether a tenure has started and not ended.
-func (r *Replica) HasTenure() bool { return r.tenure != nil && r.tenure.isStarted }
+// HasLeadership reports whether a leadership has started and not ended.
+func (r *Replica) HasLeadership() bool { return r.leaderState != nil && r.leaderState.isStarted }
 
 // Propose executes command after all earlier proposals, and calls complete once its changes are committed and
-// applied. It requires a started tenure, and lapses with it. The caller must not modify command.
+// applied. It requires a started leadership, and lapses with it. The caller must not modify command.
 func (r *Replica) Propose(command *kv.Command, complete func(kv.Result)) {
-	if r.tenure != nil {
+	if r.leaderState != nil {
 		r.stayActive(writeActiveTicks)
-		r.tenure.queuedProposals = append(r.tenure.queuedProposals, proposal{command: command, complete: complete})
+		r.leaderState.queuedProposals = append(r.leaderState.queuedProposals, proposal{command: command, complete: complete})
 	}
 }
 
 func (r *Replica) startTerm() {
-	if r.tenure == nil {
-		r.tenure = &tenure{responseTicks: map[topology.NodeID]uint64{}, divergedIDs: map[topology.NodeID]bool{}}
+	if r.leaderState == nil {
+		r.leaderState = &leaderState{responseTicks: map[topology.NodeID]uint64{}, divergedIDs: map[topology.NodeID]bool{}}
 	}
 	// Raft has just appended the term's empty entry. A candidate's earlier entries are all stored.
-	r.tenure.termStartIndex = r.storage.getLastID().Index + 1
-	r.tenure.lastIndex = r.tenure.termStartIndex
+	r.leaderState.termStartIndex = r.storage.getLastID().Index + 1
+	r.leaderState.lastIndex = r.leaderState.termStartIndex
 	r.pacing, r.raftTickCount = pacing{}, 0
 	r.noteLeaderContact()
 }
 
-func (r *Replica) suspendTenure() {
+func (r *Replica) suspendLeadership() {
 	r.noteLeaderContact()
-	if t := r.tenure; t != nil {
+	if t := r.leaderState; t != nil {
 		t.suspendedTick, t.campaignTerm = r.tick, 0
 	}
 }
 
-func (r *Replica) endTenure() {
-	if r.HasTenure() {
-		r.output.IsTenureEnded, r.output.IsTenureStarted = true, false
+func (r *Replica) endLeadership() {
+	if r.HasLeadership() {
+		r.output.IsLeadershipEnded, r.output.IsLeadershipStarted = true, false
 	}
-	r.tenure = nil
+	r.leaderState = nil
 }
 
-func (r *Replica) tickTenure() {
+func (r *Replica) tickLeadership() {
 	switch {
-	case r.tenure == nil || r.role == raft.StateLeader:
-	case r.tick-r.tenure.suspendedTick > maxSuspendedTicks:
-		r.endTenure()
+	case r.leaderState == nil || r.role == raft.StateLeader:
+	case r.tick-r.leaderState.suspendedTick > maxSuspendedTicks:
+		r.endLeadership()
 	case r.role != raft.StateCandidate && r.tick%heartbeatTicks == 0:
 		r.startCampaign()
 	}
 }
 
-// advanceTenure hands queued work to Raft, or campaigns once in each term while suspended.
-func (r *Replica) advanceTenure() {
-	t := r.tenure
+// advanceLeadership hands queued work to Raft, or campaigns once in each term while suspended.
+func (r *Replica) advanceLeadership() {
+	t := r.leaderState
 	if t != nil && r.role != raft.StateLeader && r.role != raft.StateCandidate && t.campaignTerm != r.term {
 		t.campaignTerm = r.term
 		r.startCampaign()
@@ -111,7 +111,7 @@ func (r *Replica) advanceTenure() {
 		return
 	}
 	if !t.isStarted {
-		t.isStarted, r.output.IsTenureStarted = true, true
+		t.isStarted, r.output.IsLeadershipStarted = true, true
 	}
 	r.submitProposals()
 }
@@ -119,7 +119,7 @@ func (r *Replica) advanceTenure() {
 // submitProposals requires isLeading. Once the previous batch is applied, the stored state is the one that the next
 // entry will find. The proposals that have queued up meanwhile share that entry, its messages and its syncs.
 func (r *Replica) submitProposals() {
-	t := r.tenure
+	t := r.leaderState
 	if len(t.queuedProposals) == 0 || len(t.batchCompletions) > 0 || r.node.BasicStatus().LeadTransferee != raft.None {
 		return
 	}
@@ -144,7 +144,7 @@ func (r *Replica) submitProposals() {
 
 // completeProposals follows the application of the entry at index.
 func (r *Replica) completeProposals(index uint64) {
-	if t := r.tenure; t != nil && t.batchIndex == index {
+	if t := r.leaderState; t != nil && t.batchIndex == index {
 		r.deliveryBackoff = 0
 		r.output.Completions = append(r.output.Completions, t.batchCompletions...)
 		t.batchCompletions = nil

@@ -1,4 +1,4 @@
-package tablet
+package pebblefs
 
 import (
 	"cmp"
@@ -52,10 +52,10 @@ func parseChecksumName(name string) (checksum prefixChecksum, isChecksum bool) {
 	return prefixChecksum{fileName: fields[1], byteCount: byteCount, crc: uint32(crc)}, true
 }
 
-// checksumFS stores the checksum of a manifest after each sync, and that of a write-ahead log when it is closed.
-// Either is durable before Pebble writes anything that depends on those bytes, which lets verifyFiles tell corruption from a torn tail.
-type checksumFS struct {
-	*retryingFS
+// ChecksumFS stores the checksum of a manifest after each sync, and that of a write-ahead log when it is closed.
+// Either is durable before Pebble writes anything that depends on those bytes, which lets VerifyFiles tell corruption from a torn tail.
+type ChecksumFS struct {
+	*RetryingFS
 	directory string
 	// checksumNames maps the name of a file to that of its checksum file.
 	checksumNames sync.Map
@@ -63,15 +63,20 @@ type checksumFS struct {
 	manifest atomic.Pointer[fileIdentity]
 }
 
-func (fileSystem *checksumFS) getPath(name string) string {
+// NewChecksumFS returns the file system for the database in directory.
+func NewChecksumFS(base *RetryingFS, directory string) *ChecksumFS {
+	return &ChecksumFS{RetryingFS: base, directory: directory}
+}
+
+func (fileSystem *ChecksumFS) getPath(name string) string {
 	return fileSystem.PathJoin(fileSystem.directory, name)
 }
 
-func (fileSystem *checksumFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+func (fileSystem *ChecksumFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if isManifestMarker(fileSystem.PathBase(path)) {
 		return fileSystem.moveMarker(path, category)
 	}
-	file, err := fileSystem.retryingFS.Create(path, category)
+	file, err := fileSystem.RetryingFS.Create(path, category)
 	if err != nil {
 		return nil, err
 	}
@@ -80,14 +85,14 @@ func (fileSystem *checksumFS) Create(path string, category vfs.DiskWriteCategory
 
 // moveMarker creates the manifest marker path by renaming the previous one, so that no crash leaves both. Pebble only closes
 // the returned file, and accepts that the previous marker is gone.
-func (fileSystem *checksumFS) moveMarker(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+func (fileSystem *ChecksumFS) moveMarker(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	names, err := fileSystem.List(fileSystem.directory)
 	if err != nil {
 		return nil, err
 	}
 	index := slices.IndexFunc(names, isManifestMarker)
 	if index < 0 {
-		return fileSystem.retryingFS.Create(path, category)
+		return fileSystem.RetryingFS.Create(path, category)
 	}
 	if err := fileSystem.Rename(fileSystem.getPath(names[index]), path); err != nil {
 		return nil, err
@@ -95,9 +100,9 @@ func (fileSystem *checksumFS) moveMarker(path string, category vfs.DiskWriteCate
 	return fileSystem.Open(path)
 }
 
-func (fileSystem *checksumFS) ReuseForWrite(oldPath, newPath string, category vfs.DiskWriteCategory) (vfs.File, error) {
+func (fileSystem *ChecksumFS) ReuseForWrite(oldPath, newPath string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	fileSystem.removeChecksum(fileSystem.PathBase(oldPath))
-	file, err := fileSystem.retryingFS.ReuseForWrite(oldPath, newPath, category)
+	file, err := fileSystem.RetryingFS.ReuseForWrite(oldPath, newPath, category)
 	if err != nil {
 		return nil, err
 	}
@@ -105,17 +110,17 @@ func (fileSystem *checksumFS) ReuseForWrite(oldPath, newPath string, category vf
 }
 
 // Remove stops the host if a marker stays, which Pebble would tolerate and hasForeignMarker would not.
-func (fileSystem *checksumFS) Remove(path string) error {
+func (fileSystem *ChecksumFS) Remove(path string) error {
 	name := fileSystem.PathBase(path)
 	fileSystem.removeChecksum(name)
-	err := fileSystem.retryingFS.Remove(path)
+	err := fileSystem.RetryingFS.Remove(path)
 	if strings.HasPrefix(name, "marker.") && !errors.Is(err, fs.ErrNotExist) {
 		fileSystem.stopOnError(err)
 	}
 	return err
 }
 
-func (fileSystem *checksumFS) wrapFile(file vfs.File, name string) vfs.File {
+func (fileSystem *ChecksumFS) wrapFile(file vfs.File, name string) vfs.File {
 	switch {
 	case strings.HasPrefix(name, manifestPrefix):
 		summed := fileSystem.newChecksumFile(file, name)
@@ -127,14 +132,14 @@ func (fileSystem *checksumFS) wrapFile(file vfs.File, name string) vfs.File {
 	return file
 }
 
-func (fileSystem *checksumFS) newChecksumFile(file vfs.File, name string) *checksumFile {
+func (fileSystem *ChecksumFS) newChecksumFile(file vfs.File, name string) *checksumFile {
 	status, err := file.Stat()
 	fileSystem.stopOnError(err)
 	return &checksumFile{File: file, fileSystem: fileSystem, checksum: prefixChecksum{fileName: name}, identity: fileIdentity{fileSystem.getPath(name), status}}
 }
 
 // storeChecksum does not sync the directory.
-func (fileSystem *checksumFS) storeChecksum(checksum prefixChecksum) error {
+func (fileSystem *ChecksumFS) storeChecksum(checksum prefixChecksum) error {
 	name := checksum.formatName()
 	switch previousName, exists := fileSystem.checksumNames.Swap(checksum.fileName, name); {
 	case previousName == name:
@@ -142,22 +147,22 @@ func (fileSystem *checksumFS) storeChecksum(checksum prefixChecksum) error {
 	case exists:
 		return fileSystem.Rename(fileSystem.getPath(previousName.(string)), fileSystem.getPath(name))
 	}
-	file, err := fileSystem.retryingFS.Create(fileSystem.getPath(name), vfs.WriteCategoryUnspecified)
+	file, err := fileSystem.RetryingFS.Create(fileSystem.getPath(name), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
 	return file.Close()
 }
 
-// removeChecksum ignores errors, because verifyFiles removes the checksums of obsolete files too.
-func (fileSystem *checksumFS) removeChecksum(fileName string) {
+// removeChecksum ignores errors, because VerifyFiles removes the checksums of obsolete files too.
+func (fileSystem *ChecksumFS) removeChecksum(fileName string) {
 	fileSystem.closedLogs.Delete(fileName)
 	if name, exists := fileSystem.checksumNames.LoadAndDelete(fileName); exists {
-		_ = fileSystem.retryingFS.Remove(fileSystem.getPath(name.(string)))
+		_ = fileSystem.RetryingFS.Remove(fileSystem.getPath(name.(string)))
 	}
 }
 
-func (fileSystem *checksumFS) syncDirectory() error {
+func (fileSystem *ChecksumFS) syncDirectory() error {
 	directory, err := fileSystem.OpenDir(fileSystem.directory)
 	if err != nil {
 		return err
@@ -168,7 +173,7 @@ func (fileSystem *checksumFS) syncDirectory() error {
 // checksumFile is a file that is written sequentially, and not again after an error.
 type checksumFile struct {
 	vfs.File
-	fileSystem *checksumFS
+	fileSystem *ChecksumFS
 	checksum   prefixChecksum
 	identity   fileIdentity
 }

@@ -1,4 +1,4 @@
-package tablet
+package pebblefs
 
 import (
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -6,10 +6,7 @@ import (
 	"restripe/internal/base/blockingio"
 )
 
-// OSFileSystem is the operating system's file system, with syncs that release their processor.
-var OSFileSystem = WrapOSFileSystem(vfs.Default)
-
-// WrapOSFileSystem is OSFileSystem on top of base, which must pass its calls to vfs.Default.
+// WrapOSFileSystem adds syncs that release their processor to base, which must pass its calls to vfs.Default.
 func WrapOSFileSystem(base vfs.FS) vfs.FS { return osFS{base} }
 
 type osFS struct{ vfs.FS }

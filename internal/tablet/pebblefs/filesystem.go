@@ -1,4 +1,9 @@
-package tablet
+// Package pebblefs holds the file system layers under a host's Pebble database.
+//
+// RetryingFS keeps the errors that Pebble cannot survive away from it: a lack of space or descriptors is retried, and
+// any other error on a write-ahead log stops the host. ChecksumFS makes sure that a database never opens with a gap in
+// its synced writes.
+package pebblefs
 
 import (
 	"context"
@@ -17,11 +22,12 @@ import (
 )
 
 const (
-	resourceRetryInterval                         = 100 * time.Millisecond
-	compactionRetryInterval                       = time.Second
-	compactionCategory      vfs.DiskWriteCategory = "pebble-compaction"
-	logSuffix                                     = ".log"
-	tableSuffix                                   = ".sst"
+	resourceRetryInterval   = 100 * time.Millisecond
+	compactionRetryInterval = time.Second
+	// CompactionCategory marks a file whose writes may be refused to keep CompactionMarginBytes free.
+	CompactionCategory vfs.DiskWriteCategory = "pebble-compaction"
+	logSuffix                                = ".log"
+	tableSuffix                              = ".sst"
 )
 
 func isOutOfSpace(err error) bool {
@@ -32,22 +38,23 @@ func isOutOfResources(err error) bool {
 	return isOutOfSpace(err) || errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
 }
 
-// retryingFS makes a lack of space or file descriptors look like a slow disk, because Pebble cannot
+// RetryingFS makes a lack of space or file descriptors look like a slow disk, because Pebble cannot
 // survive an error on its write-ahead log or manifest. It never repeats a sync, whose failure may have
 // dropped the data.
-type retryingFS struct {
+type RetryingFS struct {
 	vfs.FS
 	// ctx ends the retries.
-	ctx     context.Context
-	fail    func(error)
-	reserve *spaceReserve
+	ctx  context.Context
+	fail func(error)
+	// releaseSpace frees some disk space, or reports false.
+	releaseSpace func() bool
 	// refusals omits the ENOSPC of a compaction, which only shows that its output is too large.
 	refusals refusalRecorder
 	// isServing is false during the start, which must end with an error instead of waiting.
 	isServing atomic.Bool
 	// needsBackoff delays the next table, because Pebble repeats a failed flush or compaction at once.
 	needsBackoff atomic.Bool
-	// usableMarginBytes is the part of compactionMarginBytes that compactions may use. It is 0 outside compactTables.
+	// usableMarginBytes is the part of CompactionMarginBytes that compactions may use. It is 0 outside LendMargin.
 	usableMarginBytes atomic.Uint64
 	// hasDetachedLog means that the write-ahead log at its path lacks batches that no flush has covered yet.
 	hasDetachedLog atomic.Bool
@@ -57,8 +64,16 @@ type retryingFS struct {
 	logMutex sync.Mutex
 }
 
-// handleBackgroundError fails a host that is closing, because writers that wait for a flush would block Close for as long as Pebble retries it.
-func (fileSystem *retryingFS) handleBackgroundError(err error) {
+// NewRetryingFS returns a file system that retries until ctx ends, and passes fatal errors to fail.
+func NewRetryingFS(ctx context.Context, base vfs.FS, fail func(error), releaseSpace func() bool) *RetryingFS {
+	return &RetryingFS{FS: base, ctx: ctx, fail: fail, releaseSpace: releaseSpace}
+}
+
+// StartServing follows the opening of the database, during which every error is fatal.
+func (fileSystem *RetryingFS) StartServing() { fileSystem.isServing.Store(true) }
+
+// HandleBackgroundError fails a host that is closing, because writers that wait for a flush would block Close for as long as Pebble retries it.
+func (fileSystem *RetryingFS) HandleBackgroundError(err error) {
 	fileSystem.needsBackoff.Store(true)
 	if errors.Is(err, syscall.EDQUOT) {
 		fileSystem.refusals.recordRefusal(err)
@@ -70,10 +85,10 @@ func (fileSystem *retryingFS) handleBackgroundError(err error) {
 	fileSystem.fail(err)
 }
 
-func retryOperation[T any](fileSystem *retryingFS, operation func() (T, error)) (T, error) {
+func retryOperation[T any](fileSystem *RetryingFS, operation func() (T, error)) (T, error) {
 	for hasWarned := false; ; {
 		result, err := operation()
-		if isOutOfSpace(err) && fileSystem.reserve.releaseFile() {
+		if isOutOfSpace(err) && fileSystem.releaseSpace() {
 			continue
 		}
 		if isOutOfSpace(err) {
@@ -94,14 +109,14 @@ func retryOperation[T any](fileSystem *retryingFS, operation func() (T, error)) 
 
 // stopOnError never returns from an error, which Pebble would turn into a panic that cannot be recovered: it
 // rotates the log with a mutex unlocked, and a failed Open frees the caches of compactions that it has started.
-func (fileSystem *retryingFS) stopOnError(err error) {
+func (fileSystem *RetryingFS) stopOnError(err error) {
 	if err != nil {
 		fileSystem.fail(err)
 		select {}
 	}
 }
 
-func (fileSystem *retryingFS) openForWriting(name string, open func() (vfs.File, error)) (vfs.File, error) {
+func (fileSystem *RetryingFS) openForWriting(name string, open func() (vfs.File, error)) (vfs.File, error) {
 	file, err := retryOperation(fileSystem, open)
 	if strings.HasSuffix(name, logSuffix) || !fileSystem.isServing.Load() {
 		fileSystem.stopOnError(err)
@@ -113,9 +128,9 @@ func (fileSystem *retryingFS) openForWriting(name string, open func() (vfs.File,
 	return retryingFile{file, fileSystem}, nil
 }
 
-func (fileSystem *retryingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+func (fileSystem *RetryingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	needsBackoff := strings.HasSuffix(name, tableSuffix) && fileSystem.needsBackoff.Swap(false)
-	if category == compactionCategory && fileSystem.isServing.Load() {
+	if category == CompactionCategory && fileSystem.isServing.Load() {
 		if needsBackoff {
 			time.Sleep(compactionRetryInterval)
 		}
@@ -129,7 +144,7 @@ func (fileSystem *retryingFS) Create(name string, category vfs.DiskWriteCategory
 }
 
 // ReuseForWrite renames in a step of its own, so that a retry of the open finds the file. oldName is obsolete, so it may be missing.
-func (fileSystem *retryingFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+func (fileSystem *RetryingFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	err := fileSystem.Rename(oldName, newName)
 	if errors.Is(err, fs.ErrNotExist) {
 		return fileSystem.Create(newName, category)
@@ -138,11 +153,11 @@ func (fileSystem *retryingFS) ReuseForWrite(oldName, newName string, category vf
 	return fileSystem.openForWriting(newName, func() (vfs.File, error) { return fileSystem.FS.ReuseForWrite(newName, newName, category) })
 }
 
-func (fileSystem *retryingFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+func (fileSystem *RetryingFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
 	return retryOperation(fileSystem, func() (vfs.File, error) { return fileSystem.FS.Open(name, options...) })
 }
 
-func (fileSystem *retryingFS) OpenDir(name string) (vfs.File, error) {
+func (fileSystem *RetryingFS) OpenDir(name string) (vfs.File, error) {
 	directory, err := retryOperation(fileSystem, func() (vfs.File, error) { return fileSystem.FS.OpenDir(name) })
 	if err != nil {
 		return nil, err
@@ -150,11 +165,11 @@ func (fileSystem *retryingFS) OpenDir(name string) (vfs.File, error) {
 	return criticalFile{directory, fileSystem}, nil
 }
 
-func (fileSystem *retryingFS) List(directory string) ([]string, error) {
+func (fileSystem *RetryingFS) List(directory string) ([]string, error) {
 	return retryOperation(fileSystem, func() ([]string, error) { return fileSystem.FS.List(directory) })
 }
 
-func (fileSystem *retryingFS) Rename(oldName, newName string) error {
+func (fileSystem *RetryingFS) Rename(oldName, newName string) error {
 	_, err := retryOperation(fileSystem, func() (struct{}, error) {
 		fileSystem.logMutex.Lock()
 		defer fileSystem.logMutex.Unlock()
@@ -163,16 +178,34 @@ func (fileSystem *retryingFS) Rename(oldName, newName string) error {
 	return err
 }
 
-func (fileSystem *retryingFS) Remove(name string) error {
+func (fileSystem *RetryingFS) Remove(name string) error {
 	fileSystem.logMutex.Lock()
 	defer fileSystem.logMutex.Unlock()
 	return fileSystem.FS.Remove(name)
 }
 
-func (fileSystem *retryingFS) Unwrap() vfs.FS { return fileSystem.FS }
+func (fileSystem *RetryingFS) Unwrap() vfs.FS { return fileSystem.FS }
+
+// EmptyLogs calls flush, which must make every existing log of directory obsolete, and then frees their blocks.
+// flushErr means that no log has been emptied.
+func (fileSystem *RetryingFS) EmptyLogs(directory string, flush func() error) (flushErr, emptyErr error) {
+	names, err := fileSystem.List(directory)
+	if err == nil {
+		err = flush()
+	}
+	if err != nil {
+		return err, nil
+	}
+	for _, name := range names {
+		if strings.HasSuffix(name, logSuffix) {
+			emptyErr = errors.Join(emptyErr, fileSystem.emptyLog(fileSystem.PathJoin(directory, name)))
+		}
+	}
+	return nil, emptyErr
+}
 
 // emptyLog frees the blocks of an obsolete write-ahead log that Pebble keeps for reuse.
-func (fileSystem *retryingFS) emptyLog(name string) error {
+func (fileSystem *RetryingFS) emptyLog(name string) error {
 	fileSystem.logMutex.Lock()
 	defer fileSystem.logMutex.Unlock()
 	if _, err := fileSystem.Stat(name); errors.Is(err, fs.ErrNotExist) {
@@ -191,7 +224,7 @@ func (fileSystem *retryingFS) emptyLog(name string) error {
 
 type retryingFile struct {
 	vfs.File
-	fileSystem *retryingFS
+	fileSystem *RetryingFS
 }
 
 func (file retryingFile) Write(data []byte) (int, error) {
@@ -206,7 +239,7 @@ func (file retryingFile) Write(data []byte) (int, error) {
 // criticalFile is a write-ahead log, a directory, or a file of the start. An error in writing it stops the host.
 type criticalFile struct {
 	vfs.File
-	fileSystem *retryingFS
+	fileSystem *RetryingFS
 }
 
 func (file criticalFile) Write(data []byte) (int, error) {

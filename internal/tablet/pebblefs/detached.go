@@ -1,13 +1,11 @@
-package tablet
+package pebblefs
 
 import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"log/slog"
 	"syscall"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -27,7 +25,7 @@ func isSameInode(first, second vfs.FileInfo) bool {
 }
 
 // isDetached also reports a file that is shorter than minSize.
-func (fileSystem *checksumFS) isDetached(file fileIdentity, minSize int64) bool {
+func (fileSystem *ChecksumFS) isDetached(file fileIdentity, minSize int64) bool {
 	status, err := fileSystem.Stat(file.path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return true
@@ -37,7 +35,7 @@ func (fileSystem *checksumFS) isDetached(file fileIdentity, minSize int64) bool 
 }
 
 // checkManifestPath stops the host if the manifest is detached, as it is after the directory has been moved. No later write could be read again.
-func (fileSystem *checksumFS) checkManifestPath() {
+func (fileSystem *ChecksumFS) checkManifestPath() {
 	if manifest := fileSystem.manifest.Load(); manifest != nil && fileSystem.isDetached(*manifest, 0) && fileSystem.manifest.Load() == manifest {
 		fileSystem.stopOnError(fmt.Errorf("%s or its directory has been removed, renamed or replaced", manifest.path))
 	}
@@ -50,7 +48,7 @@ func (file logFile) checkPath() {
 }
 
 // checkClosedLogs ignores a log that Pebble has removed or reused meanwhile.
-func (fileSystem *checksumFS) checkClosedLogs() {
+func (fileSystem *ChecksumFS) checkClosedLogs() {
 	for name, value := range fileSystem.closedLogs.Range {
 		if file := value.(logFile); fileSystem.isDetached(file.identity, file.checksum.byteCount) && fileSystem.closedLogs.CompareAndDelete(name, file) {
 			fileSystem.hasDetachedLog.Store(true)
@@ -72,13 +70,8 @@ func (file logFile) SyncData() error {
 	return err
 }
 
-// syncDatabase makes all committed batches durable. It replaces a detached log by a flush, because stopping would lose
-// the batches that now exist only in memory, on every server whose log was removed.
-func (host *Host) syncDatabase() error {
-	err := host.database.LogData(nil, pebble.Sync)
-	if err != nil || !host.fileSystem.hasDetachedLog.Swap(false) {
-		return err
-	}
-	slog.Warn("the metadata write-ahead log has been removed, renamed or truncated, so the database is flushed", "directory", host.options.Directory)
-	return host.flushDatabase()
-}
+// TakeDetachedLog reports, once, that a write-ahead log at its path lacks batches that no flush has covered yet.
+func (fileSystem *RetryingFS) TakeDetachedLog() bool { return fileSystem.hasDetachedLog.Swap(false) }
+
+// ForgetClosedLogs follows the start of a flush, which covers them.
+func (fileSystem *RetryingFS) ForgetClosedLogs() { fileSystem.closedLogs.Clear() }

@@ -1,4 +1,4 @@
-package tablet
+package pebblefs
 
 import (
 	"encoding/binary"
@@ -23,10 +23,10 @@ const (
 	minUnflushedLogTag = 2
 )
 
-// verifyFiles returns errkind.Corrupt if the database would open with a gap in its writes. A replica recovers from any
+// VerifyFiles returns errkind.Corrupt if the database would open with a gap in its writes. A replica recovers from any
 // prefix of its writes, but would serve a gap as current data. It must precede pebble.Open, which takes a damaged
 // record for the end of its file, replays the later logs, and deletes the tables that it has no record of.
-func (fileSystem *checksumFS) verifyFiles() error {
+func (fileSystem *ChecksumFS) VerifyFiles() error {
 	names, err := fileSystem.List(fileSystem.directory)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -84,7 +84,7 @@ func hasForeignMarker(names []string, manifestName string) bool {
 }
 
 // verifyChecksums verifies the checksums among names whose file satisfies isLive, and then removes the others.
-func (fileSystem *checksumFS) verifyChecksums(names []string, isLive func(fileName string) bool) error {
+func (fileSystem *ChecksumFS) verifyChecksums(names []string, isLive func(fileName string) bool) error {
 	var obsoleteNames []string
 	for _, name := range names {
 		switch checksum, isChecksum := parseChecksumName(name); {
@@ -108,7 +108,7 @@ func (fileSystem *checksumFS) verifyChecksums(names []string, isLive func(fileNa
 	return nil
 }
 
-func (fileSystem *checksumFS) verifyChecksum(expected prefixChecksum) error {
+func (fileSystem *ChecksumFS) verifyChecksum(expected prefixChecksum) error {
 	file, err := fileSystem.Open(fileSystem.getPath(expected.fileName))
 	if err != nil {
 		return err
@@ -127,7 +127,7 @@ func (fileSystem *checksumFS) verifyChecksum(expected prefixChecksum) error {
 }
 
 // scanManifest reads the records up to the first invalid one, as Pebble does. minLogNumber is that of the oldest log that Pebble replays.
-func (fileSystem *checksumFS) scanManifest(name string) (minLogNumber wal.NumWAL, hasInvalidRecord bool, err error) {
+func (fileSystem *ChecksumFS) scanManifest(name string) (minLogNumber wal.NumWAL, hasInvalidRecord bool, err error) {
 	file, err := fileSystem.Open(fileSystem.getPath(name))
 	if err != nil {
 		return 0, false, err
