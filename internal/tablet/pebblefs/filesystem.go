@@ -24,11 +24,12 @@ import (
 const (
 	resourceRetryInterval   = 100 * time.Millisecond
 	compactionRetryInterval = time.Second
-	// CompactionCategory marks a file whose writes may be refused to keep CompactionMarginBytes free.
-	CompactionCategory vfs.DiskWriteCategory = "pebble-compaction"
-	logSuffix                                = ".log"
-	tableSuffix                              = ".sst"
+	logSuffix               = ".log"
+	tableSuffix             = ".sst"
 )
+
+// CompactionCategory marks a file whose writes may be refused to keep CompactionMarginBytes free.
+const CompactionCategory vfs.DiskWriteCategory = "pebble-compaction"
 
 func isOutOfSpace(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
