@@ -13,6 +13,7 @@ import (
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/topology"
 	"restripe/internal/rpc/rpctest"
+	"restripe/internal/tablet/replica"
 	"restripe/internal/tablet/routing"
 	"restripe/internal/tablet/wire"
 )
@@ -119,4 +120,171 @@ func TestResumedLeaderCommitsNoEarlyTime(t *testing.T) {
 		require.NoError(t, err)
 	}
 	require.Less(t, readingCount.Load(), int64(callCount), "a caller whose clock agrees needs no round")
+}
+
+// startHostWithMachines starts a host on machine 0, the other voters of its membership, and a witness on each machine.
+func startHostWithMachines(
+	t *testing.T, voterMachines []clock.MachineID, machineCount clock.MachineID,
+	readVoterTime func(clock.MachineID) time.Time, readWitnessTime func(clock.MachineID) (now time.Time, isUp bool),
+) (*Host, replica.Membership) {
+	credentials := rpctest.NewCredentials(t)
+	self := rpctest.StartEndpoint(t, credentials, topology.Peer{ID: 1})
+	lastID := self.Peer.ID
+	startClock := func(machine clock.MachineID, readTime func(clock.MachineID) (time.Time, bool)) topology.Peer {
+		lastID++
+		endpoint := rpctest.StartEndpoint(t, credentials, topology.Peer{ID: lastID})
+		clockMethod.Handle(endpoint.Server, func(context.Context, clockRequest) (wire.WallClock, error) {
+			now, isUp := readTime(machine)
+			if !isUp {
+				return wire.WallClock{}, errkind.Unavailable.Errorf("the witness is down")
+			}
+			return wire.WallClock{UnixMicroseconds: now.UnixMicro(), Machine: clock.GetMachineID() + machine}, nil
+		})
+		return endpoint.Peer
+	}
+	membership := replica.Membership{Peers: []topology.Peer{self.Peer}, Voters: []uint64{uint64(self.Peer.ID)}}
+	for _, machine := range voterMachines {
+		peer := startClock(machine, func(clock.MachineID) (time.Time, bool) { return readVoterTime(machine), true })
+		membership.Peers, membership.Voters = append(membership.Peers, peer), append(membership.Voters, uint64(peer.ID))
+	}
+	witnesses := map[clock.MachineID]topology.Peer{}
+	for machine := range machineCount {
+		witnesses[clock.GetMachineID()+machine] = startClock(machine, readWitnessTime)
+	}
+	host, err := OpenHost(HostOptions{
+		Directory: "metadata", FileSystem: vfs.NewMem(), Self: self.Peer, Server: self.Server, Client: self.Client,
+		ListMachineWitnesses: func(context.Context) (map[clock.MachineID]topology.Peer, error) { return witnesses, nil },
+	})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, host.Close()) })
+	return host, membership
+}
+
+func TestTimeIsUnconfirmedWhileTwoMachinesDisagree(t *testing.T) {
+	t.Parallel()
+	for name, voterMachines := range map[string][]clock.MachineID{
+		"all voters on this machine":       {0, 0, 0, 0, 0, 0, 0},
+		"most voters on this machine":      {0, 0, 0, 0, 1, 1, 1},
+		"most voters on the other machine": {0, 0, 1, 1, 1, 1, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var skewHours atomic.Int64
+			readTime := func(machine clock.MachineID) time.Time {
+				return time.Now().Add(time.Duration(int64(machine)*skewHours.Load()) * time.Hour)
+			}
+			readWitnessTime := func(machine clock.MachineID) (time.Time, bool) { return readTime(machine), true }
+			host, membership := startHostWithMachines(t, voterMachines, 2, readTime, readWitnessTime)
+			isApplied := func() bool {
+				isApplied, _ := host.sampler.sampleClocks(membership)
+				return isApplied
+			}
+			for _, hourCount := range []int64{1, -1} {
+				require.Eventually(t, isApplied, time.Minute, clockRetryInterval)
+				skewHours.Store(hourCount)
+				require.False(t, isApplied())
+				require.False(t, host.sampler.isConfirmedByCaller(t.Context(), host.clock.GetTime()))
+				require.WithinDuration(t, time.Now(), host.clock.GetTime(), time.Minute)
+				skewHours.Store(0)
+			}
+		})
+	}
+}
+
+func TestMachineWithoutAReferenceTakesNoStepWhileAnotherIsUp(t *testing.T) {
+	for name, test := range map[string]struct {
+		silentCount       int
+		hasTime, hasStep  bool
+		hasDeclaration    bool
+		isAppliedExpected bool
+	}{
+		"step of the only machine":           {hasTime: true, hasStep: true, isAppliedExpected: true},
+		"start without the second machine":   {silentCount: 1, isAppliedExpected: true},
+		"loss of the second machine":         {silentCount: 1, hasTime: true, isAppliedExpected: true},
+		"step beside a silent machine":       {silentCount: 1, hasTime: true, hasStep: true},
+		"start without two further machines": {silentCount: 2},
+		"start after a declaration":          {silentCount: 2, hasDeclaration: true, isAppliedExpected: true},
+		"step after a declaration":           {silentCount: 2, hasDeclaration: true, hasTime: true, hasStep: true},
+	} {
+		shared, reading := clock.NewShared(), clock.ReadWallClock()
+		if test.hasTime {
+			shared.ApplyReading(reading)
+		}
+		if test.hasStep {
+			reading.WallTime = reading.WallTime.Add(time.Hour)
+		}
+		round := clockRound{readings: []clock.Reading{reading, reading, reading}, clockCount: 3}
+		round.hasLossDeclaration = test.hasDeclaration
+		witnesses := map[clock.MachineID]topology.Peer{}
+		for index := range clock.MachineID(test.silentCount + 1) {
+			witnesses[reading.Machine+index] = topology.Peer{}
+		}
+		require.Len(t, round.selectWitnesses(witnesses), test.silentCount, name)
+		require.Equal(t, test.silentCount == 0, round.applyReadings(shared, false), name)
+		require.Equal(t, test.isAppliedExpected, round.applyReadings(shared, true), name)
+	}
+}
+
+// The host is on machine 0, and is the first of 8 voters. Machines 0 to 2 each have a witness too.
+func TestWitnessesOutvoteAMachineWithMostVoters(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		voterMachines      []clock.MachineID
+		wrongMachine       clock.MachineID
+		areWitnessesSilent bool
+	}{
+		"all voters":          {voterMachines: []clock.MachineID{0, 0, 0, 0, 0, 0, 0}},
+		"two machines":        {voterMachines: []clock.MachineID{0, 0, 0, 0, 1, 1, 1}},
+		"three machines":      {voterMachines: []clock.MachineID{0, 0, 0, 0, 0, 1, 2}},
+		"remote wrong clock":  {voterMachines: []clock.MachineID{1, 1, 1, 1, 1, 1, 1}, wrongMachine: 1},
+		"no witness responds": {voterMachines: []clock.MachineID{0, 0, 0, 0, 1, 1, 1}, areWitnessesSilent: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			// The process cannot change its own clock, so the true time differs from it if machine 0 is wrong.
+			readMachineTime := func(machine clock.MachineID) time.Time {
+				if (machine == test.wrongMachine) == (test.wrongMachine == 0) {
+					return time.Now()
+				}
+				return time.Now().AddDate(1, 0, 0)
+			}
+			readWitnessTime := func(machine clock.MachineID) (time.Time, bool) {
+				return readMachineTime(machine), !test.areWitnessesSilent
+			}
+			host, membership := startHostWithMachines(t, test.voterMachines, 3, readMachineTime, readWitnessTime)
+
+			require.Eventually(t, func() bool {
+				isApplied, isDisputed := host.sampler.sampleClocks(membership)
+				return isApplied || isDisputed && test.areWitnessesSilent
+			}, time.Minute, clockRetryInterval)
+			if test.areWitnessesSilent {
+				require.False(t, host.clock.HasTime())
+			} else {
+				require.WithinDuration(t, readMachineTime(2), host.clock.GetTime(), time.Minute)
+			}
+		})
+	}
+}
+
+// A caller is ahead of a leader that was suspended, and far behind one that took its first time from a wrong clock.
+func TestCallerThatContradictsTheLeadersTimeCausesARound(t *testing.T) {
+	t.Parallel()
+	var readingCount atomic.Int64
+	host, _ := startMemberWithWitnesses(t, func(int32) (time.Time, error) {
+		readingCount.Add(1)
+		return time.Now(), nil
+	})
+	now, err := host.clock.WaitForTime(t.Context())
+	require.NoError(t, err)
+	for offset, isConfirmed := range map[time.Duration]bool{
+		0: true, clock.MaxLag: true, -clock.MaxSkew: true, 200 * time.Millisecond: false, 4 * time.Second: false, -time.Hour: false,
+	} {
+		ctx := context.WithValue(t.Context(), callerClockKey{}, newRemoteClock(now.Add(offset)))
+		require.Equal(t, isConfirmed, host.sampler.isConfirmedByCaller(ctx, now.Truncate(time.Microsecond)), "caller offset %v", offset)
+	}
+
+	readingCount.Store(0)
+	ctx := context.WithValue(t.Context(), callerClockKey{}, newRemoteClock(now.Add(-time.Hour)))
+	committed, err := readTime(ctx, host.GetLeader(1), RequestID{}, struct{}{})
+	require.NoError(t, err)
+	require.Positive(t, readingCount.Load())
+	require.WithinDuration(t, time.Now(), committed, time.Minute)
 }

@@ -3,16 +3,21 @@ package tablet
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/base/errkind"
+	"restripe/internal/base/knownbug"
 	"restripe/internal/base/topology"
 )
 
@@ -172,5 +177,129 @@ func TestCapacityOfASmallDiskExcludesTheWriteAheadLogs(t *testing.T) {
 		host := c.nodes[0].host
 		waitUntil(t, "the host reports a capacity", func() bool { return host.CheckDisk().CapacityBytes > 0 })
 		require.InDelta(t, expectedBytes, host.CheckDisk().CapacityBytes, 1<<20, "disk usage %+v", usage)
+	}
+}
+
+func TestNewLeaderAwaitsSlowVotersBeforeItRefusesGrowth(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
+	t.Parallel()
+	var firstMembers atomic.Pointer[[]Member]
+	c := startCluster(t, 5, 5, HostOptions{OnLeadership: func(_ context.Context, leader *Leader) { firstMembers.Store(new(leader.ListMembers())) }})
+	_, followers := c.waitForCurrentMembers()
+	isResumed := make(chan struct{})
+	defer close(isResumed)
+	for _, node := range followers[2:] {
+		node.interceptSyncs(func() error {
+			<-isResumed
+			return nil
+		})
+	}
+	firstMembers.Store(nil)
+	waitUntil(t, "another voter leads", func() bool {
+		if node, leader := c.findLeader(); leader != nil && firstMembers.Load() == nil {
+			_ = leader.TransferLeadership(t.Context(), followers[slices.IndexFunc(followers, func(other *testNode) bool { return other != node })].peer.ID)
+		}
+		return firstMembers.Load() != nil
+	})
+	isLow := func(id topology.NodeID) bool { return id == followers[1].peer.ID }
+	require.NoError(t, CheckVoterSpace(*firstMembers.Load(), isLow))
+	waitUntil(t, "the leader refuses growth, since its quorum still needs the low voter", func() bool {
+		_, leader := c.findLeader()
+		return leader != nil && CheckVoterSpace(leader.ListMembers(), isLow) != nil
+	})
+}
+
+// limitDisk fails the node's writes while its files hold more than capacityBytes. The result is set by the first such write.
+func (node *testNode) limitDisk(capacityBytes int64) (hasFilled *atomic.Bool) {
+	hasFilled = &atomic.Bool{}
+	node.onOperation.Store(new(func(operation errorfs.Op) error {
+		if operation.Kind != errorfs.OpFileWrite {
+			return nil
+		}
+		var usedBytes int64
+		names, err := node.disk.List(testDirectory)
+		for _, name := range names {
+			if information, err := node.disk.Stat(node.disk.PathJoin(testDirectory, name)); err == nil {
+				usedBytes += information.Size()
+			}
+		}
+		if usedBytes <= capacityBytes {
+			return err
+		}
+		hasFilled.Store(true)
+		// errorfs reports the removal of a missing reserve file as a success, so the host would repeat the write without a pause.
+		time.Sleep(100 * time.Millisecond)
+		return syscall.ENOSPC
+	}))
+	return hasFilled
+}
+
+func TestFullVoterCatchesUpAfterTheTabletHasShrunk(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
+	t.Parallel()
+	const keyCount, retention = 48, time.Second
+	c := startCluster(t, 3, 3, HostOptions{Retention: retention})
+	c.registerGrowMethod()
+	_, followers := c.waitForCurrentMembers()
+	full := followers[0]
+	hasFilled := full.limitDisk(128 << 10)
+	defer full.onOperation.Store(nil)
+	for index := range keyCount {
+		requireTrue(c, growMethod, fmt.Sprint(index))
+	}
+	waitUntil(t, "the disk has filled", hasFilled.Load)
+	for index := range keyCount {
+		requireTrue(c, fillMethod, fillRequest{Key: fmt.Sprint(index)})
+	}
+	require.Empty(t, full.host.Failed())
+	// The voter has by then appended all that fits.
+	time.Sleep(2 * retention)
+	isSynced := make(chan struct{})
+	full.host.syncer.requestSync(func() { close(isSynced) })
+	var violation error
+	select {
+	case <-isSynced:
+	case <-time.After(retention):
+		violation = errors.New("the full voter cannot write, although its tablet is almost empty")
+	}
+	knownbug.ExpectFailure(t, "K18", violation)
+}
+
+// strictRemoveFS fails to remove a missing file, unlike the errorfs.FS that it wraps.
+type strictRemoveFS struct{ vfs.FS }
+
+func (disk strictRemoveFS) Remove(name string) error { return disk.Unwrap().Remove(name) }
+
+func TestDiskThatRefusesWritesBesideFreeBytesCountsAsFull(t *testing.T) {
+	t.Parallel()
+	for _, errno := range []syscall.Errno{syscall.EDQUOT, syscall.ENOSPC} {
+		t.Run(errno.Error(), func(t *testing.T) {
+			t.Parallel()
+			injector := &errorfs.Toggle{Injector: errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if needsSpace(operation) {
+					return errno
+				}
+				return nil
+			})}
+			disk := fixedUsageFS{vfs.NewMem(), vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 1 << 29}}
+			c := startCluster(t, 1, 1, HostOptions{FileSystem: strictRemoveFS{errorfs.Wrap(disk, injector)}})
+			c.requireCall(incrementMethod, "key", 1)
+			host := c.nodes[0].host
+
+			injector.On()
+			defer injector.Off()
+			host.syncer.requestSync(func() {})
+			waitUntil(t, "the disk is full", func() bool { return host.CheckDisk().Space == SpaceFull })
+			require.ErrorIs(t, host.CheckDisk().Refusal, errno)
+
+			injector.Off()
+			waitUntil(t, "the disk has space", func() bool { return !host.CheckDisk().Space.IsLow() })
+			require.NoError(t, host.CheckDisk().Refusal)
+			c.requireCall(incrementMethod, "key", 2)
+		})
 	}
 }

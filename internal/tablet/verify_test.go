@@ -2,9 +2,13 @@ package tablet
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -16,6 +20,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/base/errkind"
+	"restripe/internal/rpc/rpctest"
+	"restripe/internal/tablet/pebblefs"
 	"restripe/internal/tablet/vfstest"
 )
 
@@ -246,4 +252,154 @@ func TestCopyOverAnotherCopyNeverOpensWithAGap(t *testing.T) {
 			}
 		}
 	}
+}
+
+// Writes start a new log after Pebble has numbered the next manifest, and before it moves the marker.
+func TestCrashDuringManifestRotationOpensWithAllSyncedKeys(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
+	t.Parallel()
+	var mutex sync.Mutex
+	disk, random, syncedKeyCount, syncedKeyCounts := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 1)), 0, map[*vfs.MemFS]int{}
+	recordCrashes := func() {
+		for _, percent := range []int{0, 50, 100} {
+			clone := vfstest.CrashClone(disk, vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random})
+			// A clone of MemFS can have both names of an unsynced rename, which is atomic on a real file system.
+			markers := listTestFiles(t, clone, "marker."+"manifest", "")
+			if len(markers) > 1 && len(listTestFiles(t, disk, markers[0], "")) == 0 {
+				clone = replaceTestFile(t, clone, markers[0], nil)
+			}
+			syncedKeyCounts[clone] = syncedKeyCount
+		}
+	}
+	isRotating, hasNewLog := make(chan struct{}), make(chan struct{})
+	reportRotation := sync.OnceFunc(func() { close(isRotating) })
+	injected := errorfs.Wrap(vfstest.CloneSafeFS{MemFS: disk}, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		mutex.Lock()
+		hasKeys := syncedKeyCount > 0
+		if hasKeys {
+			recordCrashes()
+		}
+		mutex.Unlock()
+		if hasKeys && operation.Kind == errorfs.OpCreate && strings.HasPrefix(disk.PathBase(operation.Path), manifestPrefix) {
+			reportRotation()
+			<-hasNewLog
+		}
+		return nil
+	}))
+	options := newPebbleOptions()
+	options.FS = pebblefs.NewChecksumFS(newTestFileSystem(t, injected, func(err error) { t.Error(err) }), testDirectory)
+	options.Logger, options.MaxManifestFileSize, options.DisableAutomaticCompactions = pebbleLogger{}, 1, true
+	database, err := pebble.Open(testDirectory, options)
+	require.NoError(t, err)
+	for count := 1; count <= sequenceKeyCount; count++ {
+		require.NoError(t, database.Set(getSequenceKey(count-1), []byte("value"), pebble.Sync))
+		mutex.Lock()
+		syncedKeyCount = count
+		mutex.Unlock()
+		_, err := database.AsyncFlush()
+		require.NoError(t, err)
+		if <-isRotating; count == 3 {
+			close(hasNewLog)
+		}
+	}
+	require.NoError(t, database.Flush())
+	require.NoError(t, database.Close())
+
+	for clone, expectedKeyCount := range syncedKeyCounts {
+		keyCount, err := readSequence(t, clone, "a crash")
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, keyCount, expectedKeyCount)
+	}
+}
+
+func findNewestFile(t *testing.T, directory, pattern string) string {
+	paths, err := filepath.Glob(filepath.Join(directory, pattern))
+	require.NoError(t, err)
+	return slices.Max(paths)
+}
+
+// restartInDirectory restarts a node whose disk is a directory of the operating system.
+func (c *testCluster) restartInDirectory(node *testNode) {
+	node.endpoint.Close()
+	require.NoError(c.t, node.host.Close())
+	node.endpoint = rpctest.StartEndpoint(c.t, c.credentials, node.peer)
+	options := node.host.options
+	options.Server, options.Client = node.endpoint.Server, node.endpoint.Client
+	host, err := OpenHost(options)
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { _ = host.Close() })
+	registerTestMethods(host)
+	node.host = host
+}
+
+func TestWritesAfterRemovalOfTheLogSurviveARestart(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
+	for name, damageLog := range map[string]func(path string) error{
+		"removed":   os.Remove,
+		"renamed":   func(path string) error { return os.Rename(path, path+".1") },
+		"truncated": func(path string) error { return os.Truncate(path, 0) },
+		"replaced": func(path string) error {
+			return errors.Join(os.Remove(path), os.WriteFile(path, make([]byte, 1<<20), 0o600))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 1, 1, HostOptions{FileSystem: pebblefs.WrapOSFileSystem(vfs.Default)})
+			node := c.nodes[0]
+			// The later rounds reuse the names of the damaged logs.
+			for round := range int64(4) {
+				c.incrementRange("key", 4*round+1, 4*round+2)
+				require.NoError(t, damageLog(findNewestFile(t, node.host.options.Directory, "*"+logSuffix)))
+				c.incrementRange("key", 4*round+3, 4*round+4)
+			}
+			c.restartInDirectory(node)
+			c.requireCall(getCountMethod, "key", 16)
+		})
+	}
+}
+
+func TestHostStopsWithoutItsDirectoryOrManifest(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
+	for name, damageDirectory := range map[string]func(directory, manifest string) error{
+		"removed":  func(directory, _ string) error { return os.RemoveAll(directory) },
+		"renamed":  func(directory, _ string) error { return os.Rename(directory, directory+".old") },
+		"manifest": func(_, manifest string) error { return os.Remove(manifest) },
+		"replaced by a copy": func(directory, _ string) error {
+			return errors.Join(os.Rename(directory, directory+".old"), os.CopyFS(directory, os.DirFS(directory+".old")))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 1, 1, HostOptions{FileSystem: pebblefs.WrapOSFileSystem(vfs.Default)})
+			c.incrementRange("key", 1, 2)
+			c.restartInDirectory(c.nodes[0])
+			c.incrementRange("key", 3, 4)
+			host := c.nodes[0].host
+			require.NoError(t, damageDirectory(host.options.Directory, findNewestFile(t, host.options.Directory, manifestPrefix+"*")))
+			ctx, cancel := context.WithTimeout(host.ctx, waitTimeout)
+			defer cancel()
+			_, err := incrementMethod.Call(ctx, c.router, testTablet, "key")
+			require.Error(t, err)
+			_ = host.Close()
+			require.Len(t, host.Failed(), 1)
+			require.ErrorContains(t, <-host.Failed(), "removed, renamed or replaced")
+		})
+	}
+}
+
+func TestRestartSucceedsAfterRemovalOfAClosedLog(t *testing.T) {
+	c := startCluster(t, 1, 1, HostOptions{FileSystem: pebblefs.WrapOSFileSystem(vfs.Default)})
+	directory := c.nodes[0].host.options.Directory
+	firstLog := findNewestFile(t, directory, "*"+logSuffix)
+	for findNewestFile(t, directory, "*"+logSuffix) == firstLog {
+		requireTrue(c, fillMethod, fillRequest{Key: "fill", ByteCount: 32 << 10})
+	}
+	require.NoError(t, os.Remove(firstLog))
+	c.incrementRange("key", 1, 2)
+	c.restartInDirectory(c.nodes[0])
+	c.requireCall(getCountMethod, "key", 2)
 }

@@ -2,13 +2,18 @@ package routing
 
 import (
 	"context"
+	"io"
+	"net"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/base/clock"
 	"restripe/internal/base/topology"
+	"restripe/internal/rpc"
 	"restripe/internal/rpc/rpctest"
 	"restripe/internal/tablet/replica"
 	"restripe/internal/tablet/wire"
@@ -50,4 +55,129 @@ func TestSlowLeaderCostsTwoProbesPerRound(t *testing.T) {
 	for index := 1; index < memberCount; index++ {
 		require.EqualValues(t, 1, probeCounts[index].Load(), "member %d", index+1)
 	}
+}
+
+// pipeListener accepts the connections of a delayedTablet.
+type pipeListener chan net.Conn
+
+func (listener pipeListener) Accept() (net.Conn, error) {
+	if connection, isOpen := <-listener; isOpen {
+		return connection, nil
+	}
+	return nil, net.ErrClosed
+}
+func (listener pipeListener) Close() error { close(listener); return nil }
+func (pipeListener) Addr() net.Addr        { return &net.UnixAddr{Name: "pipe"} }
+
+// delayedTablet has 8 scripted members that answer after a delay, in virtual time. The first is the leader.
+type delayedTablet struct {
+	router    *Router
+	listeners map[string]pipeListener
+	// The delays are in nanoseconds. A call takes twice as long as a probe.
+	leaderDelay, followerDelay atomic.Int64
+	hasNoLeader                atomic.Bool
+	followerProbeCount         atomic.Int64
+}
+
+// DialContext buffers each direction, as a socket does. On a single pipe, two ends that write at once block each other.
+func (delayed *delayedTablet) DialContext(_ context.Context, _, address string) (net.Conn, error) {
+	dialed, dialedLink := net.Pipe()
+	accepted, acceptedLink := net.Pipe()
+	forwardBytes := func(destination, source net.Conn) {
+		_, _ = io.Copy(destination, source)
+		_ = destination.Close()
+	}
+	go forwardBytes(acceptedLink, dialedLink)
+	go forwardBytes(dialedLink, acceptedLink)
+	delayed.listeners[address] <- accepted
+	return dialed, nil
+}
+
+func (delayed *delayedTablet) setDelay(delay time.Duration) {
+	delayed.leaderDelay.Store(int64(delay))
+	delayed.followerDelay.Store(int64(delay))
+}
+
+func (delayed *delayedTablet) makeCalls(t *testing.T, callCount int) {
+	for range callCount {
+		_, err := Call[int64](t.Context(), delayed.router, testTablet, scriptedMethod, "")
+		require.NoError(t, err)
+	}
+}
+
+func (delayed *delayedTablet) answerCall(ctx context.Context, self topology.Peer, members []topology.Peer, request wire.CallRequest) (wire.CallReply, error) {
+	reply, delay := wire.CallReply{Term: 1, Applied: 1, Membership: replica.Membership{Index: 1, Peers: members}}, delayed.leaderDelay.Load()
+	if self != members[0] {
+		delayed.followerProbeCount.Add(1)
+		delay = delayed.followerDelay.Load()
+	}
+	if !delayed.hasNoLeader.Load() {
+		reply.Leader, reply.IsLeader = members[0], self == members[0]
+	}
+	if request.Method != "" && reply.IsLeader {
+		reply.Disposition, reply.Body = wire.DispositionAnswered, []byte{0}
+		delay *= 2
+	}
+	return reply, clock.Sleep(ctx, time.Duration(delay))
+}
+
+func runDelayedTablet(t *testing.T, test func(*testing.T, *delayedTablet)) {
+	credentials := rpctest.NewCredentials(t)
+	synctest.Test(t, func(t *testing.T) {
+		delayed, members := &delayedTablet{listeners: map[string]pipeListener{}}, make([]topology.Peer, 8)
+		for index := range members {
+			self := topology.Peer{ID: topology.NodeID(index + 1), Address: string(rune('a' + index))}
+			listener, server := make(pipeListener, 64), rpc.NewServer(self.ID, credentials, &rpc.Meter{})
+			members[index], delayed.listeners[self.Address] = self, listener
+			wire.CallMethod.Handle(server, func(ctx context.Context, request wire.CallRequest) (wire.CallReply, error) {
+				return delayed.answerCall(ctx, self, members, request)
+			})
+			go func() { _ = server.Serve(listener) }()
+			defer server.Close()
+		}
+		client := rpc.NewClientWithDialer(delayed, credentials, &rpc.Meter{})
+		defer client.Close()
+		defer time.Sleep(time.Minute)
+		delayed.router = NewRouter(client, func(wire.ID) []topology.Peer { return members })
+		test(t, delayed)
+	})
+}
+
+func TestOverloadCausesFewProbesAndDelaysNoLaterFailover(t *testing.T) {
+	runDelayedTablet(t, func(t *testing.T, delayed *delayedTablet) {
+		const callCount = 50
+		delayed.setDelay(300 * time.Millisecond)
+		delayed.makeCalls(t, callCount)
+		delayed.followerProbeCount.Store(0)
+		delayed.makeCalls(t, callCount)
+		require.Less(t, delayed.followerProbeCount.Load(), int64(callCount))
+
+		delayed.setDelay(time.Millisecond)
+		delayed.makeCalls(t, callCount)
+		time.Sleep(time.Second)
+		delayed.followerProbeCount.Store(0)
+		delayed.leaderDelay.Store(int64(time.Second))
+		go delayed.makeCalls(t, 1)
+		time.Sleep(minSlowCallDelay + time.Millisecond)
+		require.EqualValues(t, 7, delayed.followerProbeCount.Load())
+	})
+}
+
+func TestSlowMembersGetFewQuickProbes(t *testing.T) {
+	countProbes := func(delay time.Duration) (probeCount int64) {
+		runDelayedTablet(t, func(t *testing.T, delayed *delayedTablet) {
+			delayed.setDelay(delay)
+			delayed.makeCalls(t, 1)
+			time.Sleep(time.Second)
+			delayed.followerProbeCount.Store(0)
+			delayed.hasNoLeader.Store(true)
+			go delayed.makeCalls(t, 1)
+			time.Sleep(quickProbeDuration)
+			probeCount = delayed.followerProbeCount.Load()
+			delayed.hasNoLeader.Store(false)
+		})
+		return probeCount / 7
+	}
+	require.GreaterOrEqual(t, countProbes(time.Millisecond), int64(15))
+	require.LessOrEqual(t, countProbes(25*time.Millisecond), int64(4))
 }

@@ -11,9 +11,77 @@ import (
 
 	"restripe/internal/base/clock"
 	"restripe/internal/base/codec"
+	"restripe/internal/base/errkind"
+	"restripe/internal/rpc"
+	"restripe/internal/tablet/kv"
 	"restripe/internal/tablet/routing"
 	"restripe/internal/tablet/wire"
 )
+
+func TestCallIsAuthorizedAtEachHop(t *testing.T) {
+	const errDirect, errRelayed errkind.Kind = "denied at the first hop", "denied after the relay"
+	c := startCluster(t, 3, 3, HostOptions{AuthorizeCall: func(_ context.Context, method string, isRelayed bool) error {
+		switch {
+		case method == string(incrementMethod) && !isRelayed:
+			return errDirect
+		case method == string(getCountMethod) && isRelayed:
+			return errRelayed
+		}
+		return nil
+	}})
+	requireTrue(c, fillMethod, fillRequest{Key: "key"})
+	_, err := incrementMethod.Call(t.Context(), c.router, testTablet, "key")
+	require.ErrorIs(t, err, errDirect)
+
+	for method, expected := range map[Method[string, int64]]error{incrementMethod: errDirect, getCountMethod: errRelayed} {
+		request := wire.CallRequest{Format: wire.Format, Tablet: testTablet, Method: string(method), RelayTo: c.peers[1].ID}
+		reply, err := wire.CallMethod.Call(t.Context(), c.client, c.peers[0], request)
+		require.NoError(t, err)
+		require.ErrorIs(t, reply.Error.DecodeError(), expected)
+	}
+}
+
+// callerAuditor passes on the caller of each call of getCountMethod.
+type callerAuditor struct {
+	Auditor
+	callers chan *rpc.Caller
+}
+
+func (callerAuditor) IsAudited(method string, _ *rpc.Caller) bool {
+	return method == string(getCountMethod)
+}
+
+func (auditor callerAuditor) RunCall(ctx context.Context, _ *Leader, call Call, run func(context.Context) error) error {
+	auditor.callers <- call.Caller
+	return run(ctx)
+}
+
+func TestRelayedCallIsAuditedWithItsFirstCaller(t *testing.T) {
+	auditor := callerAuditor{callers: make(chan *rpc.Caller, 100)}
+	firstHops := make(chan *rpc.Caller, 1)
+	recordFirstHop := func(ctx context.Context, method string, isRelayed bool) error {
+		if method == string(getCountMethod) && !isRelayed {
+			firstHops <- rpc.GetCaller(ctx)
+		}
+		return nil
+	}
+	c := startCluster(t, 3, 3, HostOptions{Auditor: auditor, AuthorizeCall: recordFirstHop})
+	requireTrue(c, fillMethod, fillRequest{Key: "key"})
+	// Only the leader runs the handler, so each member is the destination in turn.
+	for index, deadline := 0, time.Now().Add(time.Minute); time.Now().Before(deadline); index++ {
+		request := wire.CallRequest{
+			Format: wire.Format, Tablet: testTablet, Method: string(getCountMethod), Body: codec.Encode("key"),
+			Request: RequestID{BaseIndex: 1}, RelayTo: c.peers[(index+1)%3].ID, Caller: &rpc.Caller{Name: "forged"},
+		}
+		_, err := wire.CallMethod.Call(t.Context(), c.client, c.peers[index%3], request)
+		require.NoError(t, err)
+		if firstHop := <-firstHops; len(auditor.callers) > 0 {
+			require.Equal(t, firstHop, <-auditor.callers)
+			return
+		}
+	}
+	t.Fatal("no leader has run the call")
+}
 
 // shiftClock moves a clock that has a time forward by offset, or gives one without a time that offset from the wall time.
 func shiftClock(shared *clock.Shared, offset time.Duration) {
@@ -119,4 +187,41 @@ func TestReadIsCheckedAgainIfItsAnswerShowsThatTheTimeWasBehind(t *testing.T) {
 			return err
 		}), errExpiredSignature, "isQuorumRead %v", isQuorumRead)
 	}
+}
+
+func TestAnsweredRequestsLeaveNoOutcome(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
+	t.Parallel()
+	c := startCluster(t, 1, 1, HostOptions{})
+	c.incrementRange("key", 1, 20)
+	_, leader := c.waitForLeader()
+	waitUntil(t, "only the counter remains", func() bool {
+		byteCount, err := leader.GetByteCount()
+		return err == nil && byteCount == int64(len("ukey")+8+8)
+	})
+}
+
+func TestReleasesShareOneEntry(t *testing.T) {
+	t.Parallel()
+	const releaseCount = 50
+	_, leader := startCluster(t, 1, 1, HostOptions{}).waitForLeader()
+	ids := make([]RequestID, releaseCount)
+	for index := range ids {
+		ids[index] = RequestID{BaseIndex: leader.driver.status.Load().Applied, Random: [len(kv.RequestID{}.Random)]byte{byte(index)}}
+		_, err := incrementCount(t.Context(), leader, ids[index], "key")
+		require.NoError(t, err)
+	}
+	firstIndex := leader.driver.status.Load().Applied
+	for _, id := range ids {
+		_, err := receiveRelease(t.Context(), leader, RequestID{}, []RequestID{id})
+		require.NoError(t, err)
+	}
+	_, err := incrementCount(t.Context(), leader, RequestID{}, "key")
+	require.NoError(t, err)
+	byteCount, err := leader.GetByteCount()
+	require.NoError(t, err)
+	require.EqualValues(t, len("ukey")+8+8, byteCount, "a proposal takes the releases along")
+	require.Less(t, leader.driver.status.Load().Applied, firstIndex+releaseCount/2)
 }
