@@ -261,6 +261,7 @@ linters:
             - restripe/internal/metadata
             - restripe/internal/cluster
             - restripe/internal/gateway/object
+            - restripe/internal/gateway/writepath
             - restripe/internal/gateway/s3/apierror
             - restripe/internal/gateway/s3/auth
             - restripe/internal/gateway/s3/httpconn
@@ -286,6 +287,37 @@ linters:
             - restripe/internal/gateway/s3/sse
             - restripe/internal/gateway/s3/timestamp
             - restripe/internal/gateway/s3/xmldoc
+        gateway-data:
+          list-mode: lax
+          files: ["**/internal/gateway/tabletcall/**", "**/internal/gateway/bucketcache/**", "**/internal/gateway/readpath/**", "**/internal/gateway/writepath/**", "!$test"]
+          deny: *module
+          allow:
+            - restripe/internal/base
+            - restripe/internal/erasure
+            - restripe/internal/shard
+            - restripe/internal/rpc
+            - restripe/internal/tablet
+            - restripe/internal/storage
+            - restripe/internal/metadata
+            - restripe/internal/cluster
+            - restripe/internal/control
+            - restripe/internal/gateway/tabletcall
+        gateway-object:
+          list-mode: lax
+          files: ["**/internal/gateway/object/**", "!$test"]
+          deny: *module
+          allow:
+            - restripe/internal/base
+            - restripe/internal/rpc
+            - restripe/internal/config
+            - restripe/internal/tablet
+            - restripe/internal/storage
+            - restripe/internal/metadata
+            - restripe/internal/cluster
+            - restripe/internal/gateway/bucketcache
+            - restripe/internal/gateway/readpath
+            - restripe/internal/gateway/tabletcall
+            - restripe/internal/gateway/writepath
         admin:
           list-mode: lax
           files: ["**/internal/admin/**", "!$test"]

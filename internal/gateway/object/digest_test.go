@@ -28,9 +28,10 @@ func TestCopyReusesOnlyAnETagThatIsTheDigestOfItsBytes(t *testing.T) {
 	} {
 		download := &Download{Object: metadata.Object{Size: 6, ETag: hex.EncodeToString(digest[:])}, Length: 6}
 		test.change(download)
-		copied := newDigester()
-		copied.knownSum = download.findMD5()
-		copied.addBytes([]byte("other"))
-		require.Equal(t, test.isReused, [md5.Size]byte(copied.getSum()) == digest, name)
+		if test.isReused {
+			require.Equal(t, digest[:], download.findMD5(), name)
+		} else {
+			require.Nil(t, download.findMD5(), name)
+		}
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"restripe/internal/base/datakey"
 	"restripe/internal/base/errkind"
 	"restripe/internal/gateway/object"
+	"restripe/internal/gateway/writepath"
 	"restripe/internal/metadata"
 )
 
@@ -98,7 +99,7 @@ func testEncryptedSizes(t *testing.T, c *testCluster) {
 		g.requirePlaintext("key", data)
 	}
 	_, err := g.putEncrypted("key", bytes.NewReader(make([]byte, rowSize)), rowSize+1)
-	requireKind(t, object.ErrIncompleteBody, err)
+	requireKind(t, writepath.ErrIncompleteBody, err)
 	_, err = g.putEncrypted("key", bytes.NewReader(nil), 0)
 	require.NoError(t, err)
 	download, err := g.GetObject(g.ctx, g.newRequest("key", nil))

@@ -1,6 +1,14 @@
 package object
 
-// SetMemoryBudgets replaces the read and write budgets of a store that has served no object yet.
+import (
+	"restripe/internal/gateway/readpath"
+	"restripe/internal/gateway/writepath"
+	"restripe/internal/storage/shardclient"
+)
+
+// SetMemoryBudgets replaces the read and write budgets of a store that has served no object yet, and
+// has no read cache.
 func (store *Store) SetMemoryBudgets(totalBytes int64) {
-	store.readMemory, store.writeMemory = newReadBudget(totalBytes), newRowBudget(totalBytes)
+	store.writeMemory = writepath.NewRowBudget(totalBytes)
+	store.downloads = readpath.NewDownloader(store.cluster, shardclient.NewCaching(store.cluster.RPC, 0), store.transfers, totalBytes)
 }

@@ -4,25 +4,34 @@ import (
 	"context"
 	"slices"
 
+	"restripe/internal/cluster/mapclient"
+	"restripe/internal/gateway/bucketcache"
+	"restripe/internal/gateway/tabletcall"
 	"restripe/internal/metadata"
 	"restripe/internal/tablet"
 )
 
+// lister merges the pages of the tablets of a bucket.
+type lister struct {
+	cluster *mapclient.Client
+	buckets *bucketcache.Cache
+}
+
 type listMethod = tablet.Method[metadata.ListRequest, metadata.ListPage]
 
 // listPage visits the ranges of a bucket in order until it has one entry more than the page holds.
-func (store *Store) listPage(
+func (lister *lister) listPage(
 	ctx context.Context, method listMethod, bucketName string, query metadata.ListQuery,
 ) (metadata.ListPage, error) {
 	// An attempt continues where the previous one has met a transfer.
 	var page metadata.ListPage
 	var request metadata.ListRequest
-	return withBucket(ctx, store, bucketName, func(bucket metadata.Bucket) (metadata.ListPage, error) {
+	return bucketcache.WithBucket(ctx, lister.buckets, bucketName, func(bucket metadata.Bucket) (metadata.ListPage, error) {
 		if request.Bucket != bucket.ID {
 			page, request = metadata.ListPage{}, metadata.ListRequest{Bucket: bucket.ID, ListQuery: query}
 		}
 		for {
-			next, keys, err := store.listFirstRange(ctx, method, bucket, request)
+			next, keys, err := lister.listFirstRange(ctx, method, bucket, request)
 			if err != nil {
 				return metadata.ListPage{}, err
 			}
@@ -37,21 +46,21 @@ func (store *Store) listPage(
 			}
 		}
 		if method == metadata.ListUploads {
-			return page, store.confirmBucket(ctx, bucket)
+			return page, lister.buckets.ConfirmBucket(ctx, bucket)
 		}
 		return page, nil
 	})
 }
 
 // listFirstRange lists the range in which request begins, and returns the keys that it has covered.
-func (store *Store) listFirstRange(
+func (lister *lister) listFirstRange(
 	ctx context.Context, method listMethod, bucket metadata.Bucket, request metadata.ListRequest,
 ) (metadata.ListPage, metadata.KeyRange, error) {
 	keys, shares := bucket.LocateKeys(max(request.Keys.Start, request.GetRemainingKeys().Start))
 	request.Keys = keys
 	listTablet := func(id tablet.ID, request metadata.ListRequest) (metadata.ListPage, error) {
-		page, err := callTablet(ctx, store, method, id, request)
-		return page, store.resolveClosedMarker(ctx, bucket, err, nil)
+		page, err := tabletcall.Invoke(ctx, lister.cluster, method, id, request)
+		return page, lister.buckets.ResolveClosedMarker(ctx, bucket, err, nil)
 	}
 	if len(shares) == 1 {
 		page, err := listTablet(shares[0].Tablet, request)
@@ -88,7 +97,7 @@ func collectPage(
 	pages, pageLimits := make([]metadata.ListPage, len(ids)), make([]int, len(ids))
 	nextLimits := slices.Repeat([]int{min(limit, 2*limit/len(ids)+pageMargin)}, len(ids))
 	for isFirst := true; ; isFirst = false {
-		err := runOnTablets(ids, func(index int, id tablet.ID) (err error) {
+		err := tabletcall.RunOnTablets(ids, func(index int, id tablet.ID) (err error) {
 			if isFirst || pageLimits[index] < nextLimits[index] {
 				pageLimits[index] = nextLimits[index]
 				pages[index], err = listPage(id, pageLimits[index])
@@ -112,4 +121,19 @@ func getLastKey(page metadata.ListPage) string {
 		return ""
 	}
 	return page.Entries[len(page.Entries)-1].Key
+}
+
+// ListVersions returns a page of a bucket's versions and delete markers.
+func (lister *lister) ListVersions(ctx context.Context, bucketName string, query metadata.ListQuery) (metadata.ListPage, error) {
+	return lister.listPage(ctx, metadata.ListVersions, bucketName, query)
+}
+
+// ListObjects returns a page of a bucket's objects.
+func (lister *lister) ListObjects(ctx context.Context, bucketName string, query metadata.ListQuery) (metadata.ListPage, error) {
+	return lister.listPage(ctx, metadata.ListObjects, bucketName, query)
+}
+
+// ListUploads returns a page of a bucket's multipart uploads.
+func (lister *lister) ListUploads(ctx context.Context, bucketName string, query metadata.ListQuery) (metadata.ListPage, error) {
+	return lister.listPage(ctx, metadata.ListUploads, bucketName, query)
 }

@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 
+	"restripe/internal/gateway/bucketcache"
+	"restripe/internal/gateway/tabletcall"
 	"restripe/internal/metadata"
 	"restripe/internal/tablet"
 )
@@ -27,7 +29,7 @@ func (store *Store) HeadObject(ctx context.Context, bucketName, key string, vers
 func (store *Store) HeadObjectParts(
 	ctx context.Context, bucketName, key string, versionID metadata.VersionID, selection metadata.PartSelection,
 ) (metadata.Object, []metadata.Part, error) {
-	response, err := withBucket(ctx, store, bucketName, func(bucket metadata.Bucket) (metadata.GetResponse, error) {
+	response, err := bucketcache.WithBucket(ctx, store.buckets, bucketName, func(bucket metadata.Bucket) (metadata.GetResponse, error) {
 		request := metadata.GetRequest{ObjectAddress: metadata.ObjectAddress{Bucket: bucket.ID, Key: key}, VersionID: versionID, Parts: selection}
 		return store.lookUpObject(ctx, bucket, request)
 	})
@@ -37,7 +39,7 @@ func (store *Store) HeadObjectParts(
 func (store *Store) lookUpObject(ctx context.Context, bucket metadata.Bucket, request metadata.GetRequest) (metadata.GetResponse, error) {
 	response, err := store.lookUpContent(ctx, bucket.SelectTablet(request.Key), request)
 	if err != nil {
-		err = store.resolveClosedMarker(ctx, bucket, classifyError(err), metadata.NewMissingError(request.Key, request.VersionID))
+		err = store.buckets.ResolveClosedMarker(ctx, bucket, tabletcall.ClassifyError(err), metadata.NewMissingError(request.Key, request.VersionID))
 	} else if response.Object.IsDeleteMarker {
 		err = DeleteMarkerError{metadata.NewMarkerError(request.Key, request.VersionID), response.Object}
 	}
@@ -48,10 +50,10 @@ func (store *Store) lookUpObject(ctx context.Context, bucket metadata.Bucket, re
 func (store *Store) ChangeAttribute(
 	ctx context.Context, bucketName, key string, versionID metadata.VersionID, change metadata.AttributeChange,
 ) (metadata.VersionID, error) {
-	return withBucket(ctx, store, bucketName, func(bucket metadata.Bucket) (metadata.VersionID, error) {
+	return bucketcache.WithBucket(ctx, store.buckets, bucketName, func(bucket metadata.Bucket) (metadata.VersionID, error) {
 		request := metadata.AttributeRequest{ObjectAddress: metadata.ObjectAddress{Bucket: bucket.ID, Key: key}, VersionID: versionID, AttributeChange: change}
-		changedID, err := callTablet(ctx, store, metadata.ChangeAttribute, bucket.SelectTablet(key), request)
-		return changedID, store.resolveClosedMarker(ctx, bucket, err, metadata.NewMissingError(key, versionID))
+		changedID, err := tabletcall.Invoke(ctx, store.cluster, metadata.ChangeAttribute, bucket.SelectTablet(key), request)
+		return changedID, store.buckets.ResolveClosedMarker(ctx, bucket, err, metadata.NewMissingError(key, versionID))
 	})
 }
 
@@ -66,14 +68,14 @@ type DeleteResult struct {
 func (store *Store) DeleteObjects(ctx context.Context, bucketName string, targets []metadata.DeleteTarget) ([]DeleteResult, error) {
 	// A retry must not delete a key again, because it may have been written in between.
 	isFinished, results := make([]bool, len(targets)), make([]DeleteResult, len(targets))
-	return withBucket(ctx, store, bucketName, func(bucket metadata.Bucket) ([]DeleteResult, error) {
+	return bucketcache.WithBucket(ctx, store.buckets, bucketName, func(bucket metadata.Bucket) ([]DeleteResult, error) {
 		indexesByTablet := map[tablet.ID][]int{}
 		for index, target := range targets {
 			if id := bucket.SelectTablet(target.Key); !isFinished[index] {
 				indexesByTablet[id] = append(indexesByTablet[id], index)
 			}
 		}
-		return results, runOnTablets(slices.Collect(maps.Keys(indexesByTablet)), func(_ int, id tablet.ID) error {
+		return results, tabletcall.RunOnTablets(slices.Collect(maps.Keys(indexesByTablet)), func(_ int, id tablet.ID) error {
 			// The later batches share the failure of an earlier one, so that each does not wait for a lost tablet again.
 			var err error
 			for indexes := range slices.Chunk(indexesByTablet[id], metadata.MaxDeleteTargetCount) {
@@ -85,7 +87,7 @@ func (store *Store) DeleteObjects(ctx context.Context, bucketName string, target
 				if err == nil {
 					outcomes, err = store.deleteBatch(ctx, bucket, id, request)
 				}
-				if isBucketError(err) {
+				if bucketcache.IsBucketError(err) {
 					return err
 				}
 				for position, index := range indexes {
@@ -100,24 +102,9 @@ func (store *Store) DeleteObjects(ctx context.Context, bucketName string, target
 }
 
 func (store *Store) deleteBatch(ctx context.Context, bucket metadata.Bucket, id tablet.ID, request metadata.DeleteRequest) ([]metadata.DeleteOutcome, error) {
-	response, err := callTablet(ctx, store, metadata.DeleteObjects, id, request)
+	response, err := tabletcall.Invoke(ctx, store.cluster, metadata.DeleteObjects, id, request)
 	if err == nil && response.IsClosed {
-		err = store.confirmBucket(ctx, bucket)
+		err = store.buckets.ConfirmBucket(ctx, bucket)
 	}
 	return response.Outcomes, err
-}
-
-// ListVersions returns a page of a bucket's versions and delete markers.
-func (store *Store) ListVersions(ctx context.Context, bucketName string, query metadata.ListQuery) (metadata.ListPage, error) {
-	return store.listPage(ctx, metadata.ListVersions, bucketName, query)
-}
-
-// ListObjects returns a page of a bucket's objects.
-func (store *Store) ListObjects(ctx context.Context, bucketName string, query metadata.ListQuery) (metadata.ListPage, error) {
-	return store.listPage(ctx, metadata.ListObjects, bucketName, query)
-}
-
-// ListUploads returns a page of a bucket's multipart uploads.
-func (store *Store) ListUploads(ctx context.Context, bucketName string, query metadata.ListQuery) (metadata.ListPage, error) {
-	return store.listPage(ctx, metadata.ListUploads, bucketName, query)
 }

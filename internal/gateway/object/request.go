@@ -12,9 +12,8 @@ import (
 
 // Error kinds of the data path.
 const (
-	ErrBadDigest      errkind.Kind = "bad digest"
-	ErrIncompleteBody errkind.Kind = "incomplete body"
-	ErrInvalidRange   errkind.Kind = "invalid range"
+	ErrBadDigest    errkind.Kind = "bad digest"
+	ErrInvalidRange errkind.Kind = "invalid range"
 )
 
 // BucketInfo describes a bucket to clients.

@@ -19,6 +19,7 @@ import (
 
 	"restripe/internal/base/errkind"
 	"restripe/internal/gateway/object"
+	"restripe/internal/gateway/writepath"
 	"restripe/internal/metadata"
 )
 
@@ -93,10 +94,10 @@ func testFailedBodies(t *testing.T, c *testCluster) {
 			body     object.Body
 			expected error
 		}{
-			{object.Body{Reader: bytes.NewReader(nil), Size: size}, object.ErrIncompleteBody},
-			{object.Body{Reader: bytes.NewReader(data[:size/2]), Size: size}, object.ErrIncompleteBody},
-			{object.Body{Reader: iotest.DataErrReader(bytes.NewReader(data[:size-1])), Size: size}, object.ErrIncompleteBody},
-			{object.Body{Reader: bytes.NewReader(data), Size: size - 1}, object.ErrIncompleteBody},
+			{object.Body{Reader: bytes.NewReader(nil), Size: size}, writepath.ErrIncompleteBody},
+			{object.Body{Reader: bytes.NewReader(data[:size/2]), Size: size}, writepath.ErrIncompleteBody},
+			{object.Body{Reader: iotest.DataErrReader(bytes.NewReader(data[:size-1])), Size: size}, writepath.ErrIncompleteBody},
+			{object.Body{Reader: bytes.NewReader(data), Size: size - 1}, writepath.ErrIncompleteBody},
 			{object.Body{Reader: bytes.NewReader(data), Size: size, MD5: make([]byte, md5.Size)}, object.ErrBadDigest},
 			{object.Body{Reader: io.MultiReader(bytes.NewReader(data), iotest.ErrReader(errTrailer)), Size: size}, errTrailer},
 			{object.Body{Reader: &finalErrorReader{bytes.NewReader(data), errTrailer}, Size: size}, errTrailer},

@@ -15,6 +15,7 @@ import (
 
 	"restripe/internal/base/datakey"
 	"restripe/internal/gateway/object"
+	"restripe/internal/gateway/writepath"
 	"restripe/internal/metadata"
 )
 
@@ -109,7 +110,7 @@ func newMemoryObject(data []byte) memoryObject {
 func readBody(body object.Body) (memoryObject, error) {
 	data, err := io.ReadAll(body.Reader)
 	if err != nil {
-		return memoryObject{}, object.ErrIncompleteBody.Errorf("read body: %w", err)
+		return memoryObject{}, writepath.ErrIncompleteBody.Errorf("read body: %w", err)
 	}
 	stored := newMemoryObject(data)
 	if body.GetChecksum != nil {

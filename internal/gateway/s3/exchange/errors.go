@@ -17,6 +17,7 @@ import (
 	"restripe/internal/gateway/s3/apierror"
 	"restripe/internal/gateway/s3/httpconn"
 	"restripe/internal/gateway/s3/xmldoc"
+	"restripe/internal/gateway/writepath"
 	"restripe/internal/metadata"
 	"restripe/internal/metadata/lifecycle"
 )
@@ -49,7 +50,7 @@ var codeByKind = map[errkind.Kind]apierror.Code{
 	metadata.ErrPreconditionFailed: apierror.PreconditionFailed,
 	metadata.ErrBadChecksum:        apierror.BadDigest,
 	object.ErrBadDigest:            apierror.BadDigest,
-	object.ErrIncompleteBody:       apierror.IncompleteBody,
+	writepath.ErrIncompleteBody:    apierror.IncompleteBody,
 	object.ErrInvalidRange:         apierror.InvalidRange,
 	budget.ErrQueueFull:            apierror.SlowDown,
 	cluster.ErrNotInitialized:      apierror.ServiceUnavailable,

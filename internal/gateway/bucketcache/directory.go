@@ -1,16 +1,14 @@
-package object
+package bucketcache
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"math/rand/v2"
 	"time"
 
 	"restripe/internal/base/clock"
 	"restripe/internal/base/errkind"
+	"restripe/internal/gateway/tabletcall"
 	"restripe/internal/metadata"
-	"restripe/internal/tablet"
 )
 
 const (
@@ -19,53 +17,35 @@ const (
 	maxDirectoryPollInterval = 100 * time.Millisecond
 	// directoryTimeout covers an election in each of the three tablets that a batch involves.
 	directoryTimeout = 30 * time.Second
-
-	maxPlacementAttempts = 8
 )
-
-// firstPlacement keeps gateways from placing their buckets in step.
-var firstPlacement = uint64(rand.Uint32())
-
-// placeBucket creates the only marker of a new bucket, in the next of candidates that has space. Taking turns keeps
-// buckets apart, so that packed rows mix few of them.
-func (store *Store) placeBucket(ctx context.Context, bucket *metadata.Bucket, candidates []tablet.ID) (err error) {
-	for range min(len(candidates), maxPlacementAttempts) {
-		owner := candidates[(firstPlacement+store.placementCount.Add(1))%uint64(len(candidates))]
-		bucket.Tablets, bucket.Directory = []tablet.ID{owner}, metadata.NewDirectory(owner)
-		if err = store.updateMarkers(ctx, *bucket, metadata.CreateMarker); !errors.Is(err, errkind.NoSpace) {
-			break
-		}
-	}
-	return err
-}
 
 // waitForDirectory returns the record that follows stale, by which a request has reached a tablet that does not own its
 // key. The root ends each batch of a transfer with a new version. All requests that wait for it share one poll.
 // firstRefusalAt bounds the wait for a stuck batch while those of other transfers end.
-func (store *Store) waitForDirectory(
+func (cache *Cache) waitForDirectory(
 	ctx context.Context, stale metadata.Bucket, firstRefusalAt time.Time,
 ) (metadata.Bucket, error) {
 	if time.Since(firstRefusalAt) > 2*directoryTimeout {
 		return stale, newStuckTransferError(stale)
 	}
 	for {
-		if cached, err := store.getBucket(ctx, stale.Name); err != nil || hasLaterDirectory(cached, stale) {
+		if cached, err := cache.GetBucket(ctx, stale.Name); err != nil || hasLaterDirectory(cached, stale) {
 			return cached, err
 		}
 		key := fmt.Sprintf("%x/%d", stale.ID, stale.Directory.Version)
-		err := store.directoryPolls.runShared(ctx, key, func(ctx context.Context) error {
-			return store.pollDirectory(ctx, stale)
+		err := cache.directoryPolls.runShared(ctx, key, func(ctx context.Context) error {
+			return cache.pollDirectory(ctx, stale)
 		})
 		if err != nil {
-			return stale, classifyError(err)
+			return stale, tabletcall.ClassifyError(err)
 		}
 	}
 }
 
 // pollDirectory leaves the later record in the cache.
-func (store *Store) pollDirectory(ctx context.Context, stale metadata.Bucket) error {
+func (cache *Cache) pollDirectory(ctx context.Context, stale metadata.Bucket) error {
 	for startedAt := time.Now(); time.Since(startedAt) < directoryTimeout; {
-		if bucket, err := store.fetchBucket(ctx, stale.Name); err != nil || hasLaterDirectory(bucket, stale) {
+		if bucket, err := cache.FetchBucket(ctx, stale.Name); err != nil || hasLaterDirectory(bucket, stale) {
 			return err
 		}
 		interval := min(max(time.Since(startedAt)/4, minDirectoryPollInterval), maxDirectoryPollInterval)

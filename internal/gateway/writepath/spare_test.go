@@ -1,4 +1,4 @@
-package object
+package writepath
 
 import (
 	"testing"
@@ -34,4 +34,14 @@ func TestNodeCountsAsFailedWhileItIsDelayed(t *testing.T) {
 	require.Equal(t, []topology.NodeID{1}, set.selectFailed([]topology.NodeID{1, 2}))
 	require.Empty(t, set.selectFailed([]topology.NodeID{2}))
 	require.Empty(t, set.selectFailed([]topology.NodeID{1, 2}))
+}
+
+func TestToleranceIsThreeNodesOrOneRack(t *testing.T) {
+	clusterMap := &cluster.Map{Config: cluster.Config{Settings: metadata.NewDefaultSettings()}, Nodes: map[topology.NodeID]cluster.Node{}}
+	for index, rack := range []string{"a", "a", "a", "a", "b", "c"} {
+		clusterMap.Nodes[topology.NodeID(index)] = cluster.Node{NodeInfo: cluster.NodeInfo{Rack: rack}}
+	}
+	require.False(t, exceedsTolerance(clusterMap, []topology.NodeID{0, 1, 2, 3}))
+	require.False(t, exceedsTolerance(clusterMap, []topology.NodeID{3, 4, 5}))
+	require.True(t, exceedsTolerance(clusterMap, []topology.NodeID{0, 1, 2, 4}))
 }

@@ -1,4 +1,4 @@
-package object
+package readpath
 
 import (
 	"cmp"
@@ -19,10 +19,10 @@ import (
 const windowRevocationDelay = 250 * time.Millisecond
 
 // WriteTo sends the range.
-func (stream *reader) WriteTo(writer io.Writer) (total int64, err error) {
+func (stream *Stream) WriteTo(writer io.Writer) (total int64, err error) {
 	for stream.current != nil && err == nil {
 		sending, send := stream.current, stream.sendRevocableWindow
-		if stream.current = nil; sending.grant.Pool == stream.readMemory.full {
+		if stream.current = nil; sending.grant.Pool == stream.shared.memory.full {
 			send = stream.sendFullWindow
 		}
 		var byteCount int64
@@ -33,7 +33,7 @@ func (stream *reader) WriteTo(writer io.Writer) (total int64, err error) {
 }
 
 // sendFullWindow fetches the next window while it sends this one, or afterwards if memory is short.
-func (stream *reader) sendFullWindow(writer io.Writer, sending *window) (int64, error) {
+func (stream *Stream) sendFullWindow(writer io.Writer, sending *window) (int64, error) {
 	var prefetch sync.WaitGroup
 	var fetchErr error
 	if stream.unread.Start < stream.unread.End {
@@ -53,12 +53,12 @@ func (stream *reader) sendFullWindow(writer io.Writer, sending *window) (int64, 
 
 // sendRevocableWindow sends a window until it ends or is revoked, and then fetches the bytes that follow
 // those sent. The size of the windows follows the speed of the client, so that few bytes are fetched twice.
-func (stream *reader) sendRevocableWindow(writer io.Writer, sending *window) (int64, error) {
+func (stream *Stream) sendRevocableWindow(writer io.Writer, sending *window) (int64, error) {
 	revocable := &revocableWindow{window: sending}
 	stopRevocation := clock.StartRepeating(stream.ctx, windowRevocationDelay, func(context.Context) bool {
 		return stream.attemptRevocation(revocable)
 	})
-	staging := pool.Get(int(min(stagingBytes, sending.grant.ByteCount)))
+	staging := pool.Get(int(min(sendBufferBytes, sending.grant.ByteCount)))
 	defer pool.Put(staging)
 	// The anonymous struct hides any ReadFrom method, which would bypass staging.
 	byteCount, err := io.CopyBuffer(struct{ io.Writer }{writer}, revocable, staging)
@@ -67,7 +67,7 @@ func (stream *reader) sendRevocableWindow(writer io.Writer, sending *window) (in
 		return byteCount, err
 	}
 	if sentEnd := sending.start + byteCount; sentEnd < stream.unread.Start {
-		stream.unread.Start, stream.pieces, stream.maxRevocableBytes = sentEnd, sending.pieces, max(byteCount, stagingBytes)
+		stream.unread.Start, stream.pieces, stream.maxRevocableBytes = sentEnd, sending.pieces, max(byteCount, sendBufferBytes)
 		for stream.pieces[0].GetEnd() <= sentEnd {
 			stream.pieces = stream.pieces[1:]
 		}
@@ -80,7 +80,7 @@ func (stream *reader) sendRevocableWindow(writer io.Writer, sending *window) (in
 
 // attemptRevocation releases a window if another request waits for its memory, and reports whether to try
 // again. It pins the content in any case, because only a pinned content can be fetched a second time.
-func (stream *reader) attemptRevocation(revocable *revocableWindow) (more bool) {
+func (stream *Stream) attemptRevocation(revocable *revocableWindow) (more bool) {
 	memory := revocable.getPool()
 	if memory == nil {
 		return false

@@ -1,9 +1,11 @@
-package object
+package bucketcache
 
 import (
 	"context"
 
 	"golang.org/x/sync/singleflight"
+
+	"restripe/internal/gateway/tabletcall"
 )
 
 // sharedCalls lets concurrent requests with the same key share one run of an idempotent operation.
@@ -13,7 +15,7 @@ type sharedCalls struct{ group singleflight.Group }
 func (calls *sharedCalls) runShared(ctx context.Context, key string, operation func(context.Context) error) error {
 	for ctx.Err() == nil {
 		results := calls.group.DoChan(key, func() (isAbandoned any, err error) {
-			err = operation(withoutAttemptCheck(ctx))
+			err = operation(tabletcall.WithoutAttemptCheck(ctx))
 			return err != nil && ctx.Err() != nil, err
 		})
 		select {

@@ -1,13 +1,17 @@
-package object
+package writepath
 
 import (
 	"io"
 
 	"restripe/internal/base/budget"
 	"restripe/internal/base/datakey"
+	"restripe/internal/base/errkind"
 	"restripe/internal/metadata"
 	"restripe/internal/shard"
 )
+
+// ErrIncompleteBody is the kind of error of a body whose length differs from the declared one.
+const ErrIncompleteBody errkind.Kind = "incomplete body"
 
 var errShortBody = ErrIncompleteBody.Errorf("the body ended before its declared length")
 
@@ -34,23 +38,23 @@ func planLayout(settings metadata.Settings, bodyBytes, maxChunkSize int64, isEnc
 	return rowLayout{shape, length, metadata.StagingVolume, bodyBytes}
 }
 
-// row is the buffered data of one row.
-type row struct {
+// Row is the buffered data of one row.
+type Row struct {
 	rowLayout
 	// chunks holds the used slots. The last one is padded with zeros.
 	chunks []shard.Buffer
 	grant  budget.Grant
-	// released, if not nil, is closed by releaseRow.
+	// released, if not nil, is closed by ReleaseRow.
 	released chan struct{}
 }
 
 // allocateRow returns a row that owns grant.
-func allocateRow(layout rowLayout, grant budget.Grant) *row {
-	return &row{rowLayout: layout, chunks: shard.AllocateBuffers(layout.UsedSlots, layout.ChunkBlocks), grant: grant}
+func allocateRow(layout rowLayout, grant budget.Grant) *Row {
+	return &Row{rowLayout: layout, chunks: shard.AllocateBuffers(layout.UsedSlots, layout.ChunkBlocks), grant: grant}
 }
 
-// releaseRow accepts a nil row.
-func (buffered *row) releaseRow() {
+// ReleaseRow accepts a nil row.
+func (buffered *Row) ReleaseRow() {
 	if buffered != nil {
 		shard.ReleaseBuffers(buffered.chunks...)
 		buffered.grant.ReleaseBytes()
@@ -61,7 +65,7 @@ func (buffered *row) releaseRow() {
 }
 
 // readChunks fills the row from reader, and passes the bytes of each chunk to consume as soon as it has them.
-func (buffered *row) readChunks(reader io.Reader, consume func([]byte)) error {
+func (buffered *Row) readChunks(reader io.Reader, consume func([]byte)) error {
 	remainingBytes := buffered.length
 	for _, chunk := range buffered.chunks {
 		payload := chunk.GetPayload()
@@ -91,8 +95,8 @@ func readExactly(reader io.Reader, data []byte) error {
 	return nil
 }
 
-// requireEOF reads past the declared length, which is where a body reports a bad signature or checksum.
-func requireEOF(reader io.Reader) error {
+// RequireEOF reads past the declared length, which is where a body reports a bad signature or checksum.
+func RequireEOF(reader io.Reader) error {
 	excessBytes, err := io.CopyN(io.Discard, reader, 1)
 	if excessBytes > 0 {
 		return ErrIncompleteBody.Errorf("the body is longer than its declared length")
@@ -107,3 +111,6 @@ func requireEOF(reader io.Reader) error {
 func isCleanEOF(err error) bool {
 	return err == io.EOF //nolint:errorlint // io.Reader reports the end only with io.EOF itself.
 }
+
+// GetBodyBytes returns the number of the body's bytes in the row.
+func (buffered *Row) GetBodyBytes() int64 { return buffered.bodyBytes }

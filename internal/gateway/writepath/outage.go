@@ -1,4 +1,4 @@
-package object
+package writepath
 
 import (
 	"fmt"
@@ -19,10 +19,10 @@ func (writer *rowWriter) checkOutage(slowNodes []topology.NodeID) error {
 	if time.Since(writer.startedAt) < outageTimeout {
 		return nil
 	}
-	unreachable := slices.DeleteFunc(writer.cluster.RPC.Health.ListPeers(health.Unreachable), func(node topology.NodeID) bool {
+	unreachable := slices.DeleteFunc(writer.store.cluster.RPC.Health.ListPeers(health.Unreachable), func(node topology.NodeID) bool {
 		return !slices.Contains(slowNodes, node)
 	})
-	if !exceedsTolerance(writer.cluster.GetMap(), unreachable) {
+	if !exceedsTolerance(writer.store.cluster.GetMap(), unreachable) {
 		return nil
 	}
 	return errkind.Unavailable.Errorf("no volume accepted the row: %s", describeUnreachable(unreachable))
@@ -38,7 +38,7 @@ func describeUnreachable(nodes []topology.NodeID) string {
 }
 
 // listUnreachable asks about each of peers, which keeps the probers of the unhealthy ones running.
-func (store *Store) listUnreachable(peers []topology.Peer) (nodes []topology.NodeID) {
+func (store *RowStore) listUnreachable(peers []topology.Peer) (nodes []topology.NodeID) {
 	for _, peer := range peers {
 		if store.cluster.RPC.Health.GetState(peer) == health.Unreachable {
 			nodes = append(nodes, peer.ID)
@@ -48,7 +48,7 @@ func (store *Store) listUnreachable(peers []topology.Peer) (nodes []topology.Nod
 }
 
 // selectUpStorage drops the nodes on which no volume is opened anyway, and the former addresses of nodes.
-func (store *Store) selectUpStorage(peers []topology.Peer) []topology.Peer {
+func (store *RowStore) selectUpStorage(peers []topology.Peer) []topology.Peer {
 	clusterMap := store.cluster.GetMap()
 	return slices.DeleteFunc(peers, func(peer topology.Peer) bool {
 		node := clusterMap.Nodes[peer.ID]

@@ -1,4 +1,8 @@
-package object
+// Package writepath divides an upload into rows within a memory budget, and writes each to storage nodes.
+//
+// A row is registered only once all of its chunks are synced. A row that meets a slow or failed node is written to
+// another volume, never with less redundancy. A slow client delays no other upload.
+package writepath
 
 import (
 	"context"
@@ -10,18 +14,37 @@ import (
 	"sync"
 	"time"
 
+	"restripe/internal/base/budget"
 	"restripe/internal/base/clock"
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/qos"
 	"restripe/internal/base/topology"
+	"restripe/internal/cluster/mapclient"
 	"restripe/internal/control/volumeapi"
+	"restripe/internal/gateway/tabletcall"
 	"restripe/internal/metadata"
 	"restripe/internal/rpc"
 	"restripe/internal/rpc/health"
 	"restripe/internal/shard"
 	"restripe/internal/storage"
+	"restripe/internal/storage/shardclient"
 	"restripe/internal/tablet"
 )
+
+// RowStore writes the rows of one gateway to storage nodes. It is safe for concurrent use.
+type RowStore struct {
+	cluster      *mapclient.Client
+	storage      *shardclient.Client
+	transfers    *budget.TransferGate
+	reservations *reservationPool
+	failedNodes  failedNodeSet
+}
+
+// NewRowStore also tells the health tracker of client which storage nodes share a rack.
+func NewRowStore(client *mapclient.Client, storageClient *shardclient.Client, transfers *budget.TransferGate) *RowStore {
+	client.RPC.Health.SetRacks(func(id topology.NodeID) []topology.Peer { return listRackPeers(client.GetMap(), id) })
+	return &RowStore{cluster: client, storage: storageClient, transfers: transfers, reservations: newReservationPool(client)}
+}
 
 const (
 	maxWriteAttempts = 32
@@ -41,8 +64,8 @@ const (
 
 // rowWriter moves one row from volume to volume until it is stored at full redundancy and registered.
 type rowWriter struct {
-	*Store
-	*row
+	*Row
+	store     *RowStore
 	tabletID  tablet.ID
 	startedAt time.Time
 	// failures holds the nodes that have refused this row, and slowNodes those that were too slow for it.
@@ -56,12 +79,12 @@ type rowWriter struct {
 	spareCount int
 }
 
-// writeRow calls register with an extent whose chunks are all synced. It tries again elsewhere if a node
+// WriteRow calls register with an extent whose chunks are all synced. It tries again elsewhere if a node
 // fails or is slow, or if a node or register refuses the volume.
-func (store *Store) writeRow(
-	ctx context.Context, id tablet.ID, buffered *row, register func(extent *metadata.Extent, volumeCreatedAt time.Time) error,
+func (store *RowStore) WriteRow(
+	ctx context.Context, id tablet.ID, buffered *Row, register func(extent *metadata.Extent, volumeCreatedAt time.Time) error,
 ) (err error) {
-	writer := &rowWriter{Store: store, row: buffered, tabletID: id, startedAt: time.Now(), failures: map[topology.NodeID]error{}}
+	writer := &rowWriter{store: store, Row: buffered, tabletID: id, startedAt: time.Now(), failures: map[topology.NodeID]error{}}
 	// Any number of volume IDs may have been issued before, and each refusal seals one, so only time limits those attempts.
 	canSkipVolume := func() bool { return isVolumeRefused(err) && time.Since(writer.startedAt) < writeTimeout }
 	for attempt := 0; (attempt < maxWriteAttempts || canSkipVolume()) && ctx.Err() == nil; attempt++ {
@@ -82,7 +105,7 @@ func (store *Store) writeRow(
 			needsReport = errors.Is(err, shard.ErrReused)
 		}
 		if needsReport {
-			if _, err := callTablet(ctx, store, volumeapi.ReportReuse, id, volume.ID); err != nil {
+			if _, err := tabletcall.Invoke(ctx, store.cluster, volumeapi.ReportReuse, id, volume.ID); err != nil {
 				return err
 			}
 		}
@@ -106,14 +129,14 @@ func (writer *rowWriter) getReservationKey() reservationKey {
 
 // reserveBlocks never selects an unreachable node.
 func (writer *rowWriter) reserveBlocks(ctx context.Context) (*metadata.Volume, shard.Range, error) {
-	delayedPeers := writer.selectUpStorage(writer.cluster.RPC.Health.ListDelayedPeers(minAvoidedDelay))
-	delayed, unreachable := listNodeIDs(delayedPeers), writer.listUnreachable(delayedPeers)
-	failed := writer.failedNodes.selectFailed(delayed)
+	delayedPeers := writer.store.selectUpStorage(writer.store.cluster.RPC.Health.ListDelayedPeers(minAvoidedDelay))
+	delayed, unreachable := listNodeIDs(delayedPeers), writer.store.listUnreachable(delayedPeers)
+	failed := writer.store.failedNodes.selectFailed(delayed)
 	if len(delayed) > 0 {
-		failed = append(failed, listNodeIDs(writer.selectUpStorage(writer.cluster.RPC.Health.ListDelayedPeers(health.UnreachableTimeout)))...)
+		failed = append(failed, listNodeIDs(writer.store.selectUpStorage(writer.store.cluster.RPC.Health.ListDelayedPeers(health.UnreachableTimeout)))...)
 	}
 	lateCount := len(slices.DeleteFunc(slices.Clone(delayed), func(id topology.NodeID) bool { return slices.Contains(failed, id) }))
-	clusterMap := writer.cluster.GetMap()
+	clusterMap := writer.store.cluster.GetMap()
 	writer.spareCount = countSpareNodes(clusterMap, failed, lateCount+clusterMap.Settings.Code.DataSlots)
 	// More delayed nodes than a rack's worth mean that the cluster is slow everywhere, and opening volumes around each
 	// set of them would only add to its load.
@@ -133,11 +156,11 @@ func (writer *rowWriter) reserveBlocks(ctx context.Context) (*metadata.Volume, s
 func (writer *rowWriter) reserveBlocksAround(ctx context.Context, unreachable, slow []topology.NodeID) (*metadata.Volume, shard.Range, error) {
 	failed := slices.AppendSeq(slices.Clone(unreachable), maps.Keys(writer.failures))
 	if len(slow) > 0 {
-		if volume, blocks, err := writer.reservations.takeBlocks(ctx, writer.getReservationKey(), writer.ChunkBlocks, slices.Concat(failed, slow)); err == nil {
+		if volume, blocks, err := writer.store.reservations.takeBlocks(ctx, writer.getReservationKey(), writer.ChunkBlocks, slices.Concat(failed, slow)); err == nil {
 			return volume, blocks, nil
 		}
 	}
-	volume, blocks, err := writer.reservations.takeBlocks(ctx, writer.getReservationKey(), writer.ChunkBlocks, failed)
+	volume, blocks, err := writer.store.reservations.takeBlocks(ctx, writer.getReservationKey(), writer.ChunkBlocks, failed)
 	for _, failure := range writer.failures {
 		if err != nil && errors.Is(failure, errkind.NoSpace) {
 			return nil, blocks, errkind.NoSpace.Errorf("too few storage nodes have free space: %w", failure)
@@ -146,7 +169,7 @@ func (writer *rowWriter) reserveBlocksAround(ctx context.Context, unreachable, s
 	if err != nil && len(writer.failures) > 0 && !writer.hasRetriedFailures {
 		writer.hasRetriedFailures = true
 		clear(writer.failures)
-		return writer.reservations.takeBlocks(ctx, writer.getReservationKey(), writer.ChunkBlocks, unreachable)
+		return writer.store.reservations.takeBlocks(ctx, writer.getReservationKey(), writer.ChunkBlocks, unreachable)
 	}
 	return volume, blocks, err
 }
@@ -164,7 +187,7 @@ type writeResult struct {
 }
 
 func (writer *rowWriter) writeChunks(ctx context.Context, volume *metadata.Volume, blocks shard.Range) (firstErr error) {
-	writes, parity := storage.EncodeRow(writer.cluster.GetMap().LocateShards(volume, volume.Shards), shard.Ranges{blocks}, writer.chunks)
+	writes, parity := storage.EncodeRow(writer.store.cluster.GetMap().LocateShards(volume, volume.Shards), shard.Ranges{blocks}, writer.chunks)
 	defer shard.ReleaseBuffers(parity...)
 	writeCtx, cancel := context.WithCancel(qos.WithClass(ctx, qos.ClassClient))
 	defer cancel()
@@ -172,8 +195,8 @@ func (writer *rowWriter) writeChunks(ctx context.Context, volume *metadata.Volum
 	for peer, write := range writes {
 		go func() {
 			// The write reports the end of writeCtx.
-			_ = writer.transfers.WaitForTurn(writeCtx, writer.length)
-			results <- writeResult{peer, writer.storage.WriteClientShards(writeCtx, peer, write, blocks, writeTimeout)}
+			_ = writer.store.transfers.WaitForTurn(writeCtx, writer.length)
+			results <- writeResult{peer, writer.store.storage.WriteClientShards(writeCtx, peer, write, blocks, writeTimeout)}
 		}()
 	}
 	// Another volume can help only if few nodes are late, so the timer starts once the others have answered. Each further
@@ -183,13 +206,13 @@ func (writer *rowWriter) writeChunks(ctx context.Context, volume *metadata.Volum
 	timer := time.AfterFunc(math.MaxInt64, cancel)
 	defer timer.Stop()
 	// The first call follows about half of the answers, so a few slow nodes do not count as congestion.
-	initialSlowCount := writer.cluster.RPC.CountSlowArrivals()
+	initialSlowCount := writer.store.cluster.RPC.CountSlowArrivals()
 	isCongested := sync.OnceValue(func() bool {
-		return time.Since(startedAt) >= rpc.SlowPayloadDuration && writer.cluster.RPC.CountSlowArrivals() > initialSlowCount
+		return time.Since(startedAt) >= rpc.SlowPayloadDuration && writer.store.cluster.RPC.CountSlowArrivals() > initialSlowCount
 	})
 	earlierSlowNodes := writer.slowNodes
 	defer clock.StartRepeating(writeCtx, chunkTimeout, func(context.Context) bool {
-		if len(writer.listUnreachable(slices.Collect(maps.Keys(writes)))) > 0 || writer.checkOutage(earlierSlowNodes) != nil {
+		if len(writer.store.listUnreachable(slices.Collect(maps.Keys(writes)))) > 0 || writer.checkOutage(earlierSlowNodes) != nil {
 			cancel()
 		}
 		return true
@@ -225,12 +248,12 @@ func (writer *rowWriter) writeChunks(ctx context.Context, volume *metadata.Volum
 
 func (writer *rowWriter) recordFailure(result writeResult, isTimeout bool) {
 	peer := result.peer
-	defer writer.failedNodes.addNode(peer.ID)
+	defer writer.store.failedNodes.addNode(peer.ID)
 	if isTimeout {
-		writer.cluster.RPC.Health.AvoidPeer(peer, chunkTimeout)
+		writer.store.cluster.RPC.Health.AvoidPeer(peer, chunkTimeout)
 		writer.slowNodes = append(writer.slowNodes, peer.ID)
 	} else {
-		writer.cluster.RPC.ReportFailure(peer, result.err, chunkTimeout)
+		writer.store.cluster.RPC.ReportFailure(peer, result.err, chunkTimeout)
 		writer.failures[peer.ID] = result.err
 	}
 }

@@ -1,4 +1,4 @@
-package object
+package readpath
 
 import (
 	"context"
@@ -6,6 +6,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"restripe/internal/base/qos"
+	"restripe/internal/gateway/tabletcall"
 	"restripe/internal/metadata"
 	"restripe/internal/shard"
 	"restripe/internal/storage/shardclient"
@@ -18,7 +19,7 @@ type pieceRead struct {
 	data       shardclient.ExtentData
 }
 
-func (stream *reader) readConcurrently(reads []*pieceRead) error {
+func (stream *Stream) readConcurrently(reads []*pieceRead) error {
 	if len(reads) == 1 {
 		return stream.readPiece(stream.ctx, reads[0])
 	}
@@ -31,17 +32,17 @@ func (stream *reader) readConcurrently(reads []*pieceRead) error {
 
 // readPiece looks its piece up again after a failure. It tries again if the extent has been moved, whose old copy may be
 // gone, or if the volume's record has changed, whose earlier shards may have been retired.
-func (stream *reader) readPiece(ctx context.Context, read *pieceRead) error {
+func (stream *Stream) readPiece(ctx context.Context, read *pieceRead) error {
 	for attempt := 1; ; attempt++ {
-		volume, readErr := stream.getVolumeOfPiece(ctx, stream.tabletID, read.Piece)
+		volume, readErr := stream.shared.volumes.getVolumeOfPiece(ctx, stream.tabletID, read.Piece)
 		if readErr == nil {
 			read.VolumeVersion = volume.Version
-			readErr = stream.transfers.RunTransfer(ctx, read.end-read.start, func() (err error) {
+			readErr = stream.shared.transfers.RunTransfer(ctx, read.end-read.start, func() (err error) {
 				read.data, err = stream.readPlaintext(ctx, read, volume)
 				return err
 			})
 		}
-		if readErr == nil || attempt == maxOpenAttempts {
+		if readErr == nil || attempt == maxPieceAttempts {
 			return readErr
 		}
 		fresh, exists, err := stream.lookUpPiece(ctx, read.Piece)
@@ -60,23 +61,23 @@ func (stream *reader) readPiece(ctx context.Context, read *pieceRead) error {
 	}
 }
 
-func (stream *reader) readExtent(ctx context.Context, read *pieceRead, volume *metadata.VersionedVolume) (shardclient.ExtentData, error) {
+func (stream *Stream) readExtent(ctx context.Context, read *pieceRead, volume *metadata.VersionedVolume) (shardclient.ExtentData, error) {
 	extent := read.Extent
-	return stream.storage.ReadExtent(qos.WithClass(ctx, qos.ClassClient), shardclient.ExtentRequest{
-		Extent: extent, Start: read.start, End: read.end, DataSlots: volume.Code.DataSlots, Sources: stream.cluster.GetMap().LocateSources(&volume.Volume),
-		ReportCorrupt: func(corrupt shard.ID) { stream.reportDamage(ctx, stream.tabletID, extent, corrupt) },
+	return stream.shared.storage.ReadExtent(qos.WithClass(ctx, qos.ClassClient), shardclient.ExtentRequest{
+		Extent: extent, Start: read.start, End: read.end, DataSlots: volume.Code.DataSlots, Sources: stream.shared.cluster.GetMap().LocateSources(&volume.Volume),
+		ReportCorrupt: func(corrupt shard.ID) { stream.shared.reportDamage(ctx, stream.tabletID, extent, corrupt) },
 	})
 }
 
 // lookUpPiece returns the current piece with the same object bytes as earlier, unless those have been freed.
-func (stream *reader) lookUpPiece(ctx context.Context, earlier metadata.Piece) (fresh metadata.Piece, exists bool, err error) {
+func (stream *Stream) lookUpPiece(ctx context.Context, earlier metadata.Piece) (fresh metadata.Piece, exists bool, err error) {
 	request := metadata.PieceRequest{
 		Content: stream.address.Content, IsMultipart: stream.isMultipart, IsEncrypted: stream.dataKey != nil,
 		Start: earlier.Offset, End: earlier.GetEnd(),
 	}
-	pieces, err := callTablet(ctx, stream.Store, metadata.ListPieces, stream.tabletID, request)
+	pieces, err := tabletcall.Invoke(ctx, stream.shared.cluster, metadata.ListPieces, stream.tabletID, request)
 	if err != nil || len(pieces) == 0 || pieces[0].Offset != earlier.Offset || pieces[0].GetEnd() != earlier.GetEnd() {
 		return fresh, false, err
 	}
-	return pieces[0], true, stream.cacheVolumesOfPieces(ctx, pieces)
+	return pieces[0], true, stream.shared.volumes.cacheVolumesOfPieces(ctx, pieces)
 }

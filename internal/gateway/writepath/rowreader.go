@@ -1,8 +1,9 @@
-package object
+package writepath
 
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"io"
 	"sync"
@@ -20,21 +21,24 @@ const (
 	smallChunkSize = 64 << 10
 	// rowRevocationDelay is how long an upload may take to fill a small row that another request needs.
 	rowRevocationDelay = time.Second
+	// stagingBytes is the buffer, outside the budget, in which an upload waits for its client.
+	stagingBytes = 64 << 10
 )
 
-// rowBudget bounds the buffers of uploads. Full rows may take two thirds of it, and no request waits for one.
+// RowBudget bounds the buffers of uploads. Full rows may take two thirds of it, and no request waits for one.
 // The rest serves as small rows, which are truncated and stored if their client is slow.
-type rowBudget struct{ full, small *budget.Pool }
+type RowBudget struct{ full, small *budget.Pool }
 
-func newRowBudget(totalBytes int64) *rowBudget {
-	return &rowBudget{full: budget.NewPool(totalBytes * 2 / 3), small: budget.NewPool(totalBytes / 3)}
+// NewRowBudget returns a budget of totalBytes.
+func NewRowBudget(totalBytes int64) *RowBudget {
+	return &RowBudget{full: budget.NewPool(totalBytes * 2 / 3), small: budget.NewPool(totalBytes / 3)}
 }
 
 // rowReader divides a body into rows.
 type rowReader struct {
-	memory   *rowBudget
+	memory   *RowBudget
 	settings metadata.Settings
-	digest   *digester
+	digest   *Digester
 	// sealer is nil unless the body is encrypted.
 	sealer *rowSealer
 	// source is the body, behind staging from the first small row on.
@@ -44,7 +48,35 @@ type rowReader struct {
 	// releasedRows has a channel for each emitted full row that may still hold memory, the oldest first.
 	releasedRows []chan struct{}
 	// emitRow takes the ownership of the next row. Its calls do not overlap.
-	emitRow func(*row)
+	emitRow func(*Row)
+}
+
+// Body is a body that is to be divided into rows.
+type Body struct {
+	Reader io.Reader
+	Size   int64
+	// Digest receives the plaintext.
+	Digest *Digester
+	// Cipher is nil unless the body is encrypted.
+	Cipher *datakey.BodyCipher
+}
+
+// ReadRows passes the rows of source to emitRow, which takes their ownership. Its calls do not overlap, and it must
+// hold at most MaxStoringRows rows when it returns. The result yields what follows source.Size bytes.
+func (memory *RowBudget) ReadRows(
+	ctx context.Context, settings metadata.Settings, source Body, emitRow func(*Row),
+) (remainder io.Reader, err error) {
+	reader := &rowReader{
+		memory: memory, settings: settings, digest: source.Digest, source: source.Reader, unreadBytes: source.Size,
+		emitRow: emitRow,
+	}
+	if source.Cipher != nil {
+		reader.sealer = &rowSealer{cipher: source.Cipher, digest: source.Digest}
+	}
+	for err = ctx.Err(); err == nil && reader.unreadBytes > 0; {
+		err = cmp.Or(reader.readRow(ctx), ctx.Err())
+	}
+	return reader.source, err
 }
 
 // planRow returns the layout of the next row, and the memory that storing it takes.
@@ -70,7 +102,7 @@ func (reader *rowReader) planBodyLayout(bodyBytes, maxChunkSize int64) rowLayout
 	return planLayout(reader.settings, bodyBytes, maxChunkSize, reader.sealer != nil)
 }
 
-func (reader *rowReader) fillRow(buffered *row, source io.Reader) error {
+func (reader *rowReader) fillRow(buffered *Row, source io.Reader) error {
 	if reader.sealer != nil {
 		return reader.sealer.fillRow(buffered, source)
 	}
@@ -92,11 +124,11 @@ func (reader *rowReader) readRow(ctx context.Context) error {
 	filled := allocateRow(layout, grant)
 	if err := reader.fillRow(filled, reader.source); err != nil {
 		<-reader.digest.idle
-		filled.releaseRow()
+		filled.ReleaseRow()
 		return err
 	}
 	filled.released = make(chan struct{})
-	reader.releasedRows = append(reader.releasedRows[max(0, len(reader.releasedRows)-maxStoringRows):], filled.released)
+	reader.releasedRows = append(reader.releasedRows[max(0, len(reader.releasedRows)-MaxStoringRows):], filled.released)
 	reader.emitRow(filled)
 	return nil
 }
@@ -211,3 +243,7 @@ func (partial *partialRow) discardBytes() {
 		partial.grant.ReleaseBytes()
 	}
 }
+
+// MaxStoringRows is the number of rows that a body stores while it reads the next. Storing a row takes
+// longer than hashing it, and two hide that.
+const MaxStoringRows = 2

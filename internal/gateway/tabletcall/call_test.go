@@ -1,4 +1,4 @@
-package object
+package tabletcall
 
 import (
 	"context"
@@ -13,10 +13,10 @@ import (
 
 func TestOnlyTransientErrorsBecomeUnavailable(t *testing.T) {
 	for _, err := range []error{context.DeadlineExceeded, context.Canceled, routing.ErrUnknownOutcome.Errorf("late"), tablet.ErrLeadershipLost.Errorf("deposed")} {
-		require.Equal(t, errkind.Unavailable, errkind.GetKind(classifyError(err)))
-		require.ErrorIs(t, classifyError(err), err)
+		require.Equal(t, errkind.Unavailable, errkind.GetKind(ClassifyError(err)))
+		require.ErrorIs(t, ClassifyError(err), err)
 	}
 	for _, err := range []error{nil, errkind.Corrupt.Errorf("lost"), errkind.NoSpace.Errorf("%w", context.Canceled)} {
-		require.Equal(t, err, classifyError(err))
+		require.Equal(t, err, ClassifyError(err))
 	}
 }

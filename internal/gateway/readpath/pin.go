@@ -1,4 +1,4 @@
-package object
+package readpath
 
 import (
 	"context"
@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"restripe/internal/cluster/mapclient"
+	"restripe/internal/gateway/tabletcall"
 	"restripe/internal/metadata"
 	"restripe/internal/tablet"
 )
@@ -14,8 +16,9 @@ import (
 // pinRegistry lets a gateway's readers of one content share a pin. The pins of a content are one record, whose
 // transactions run one at a time, so a pin per reader would make the readers of a popular object time out.
 type pinRegistry struct {
-	mutex sync.Mutex
-	pins  map[metadata.ContentID]*sharedPin
+	cluster *mapclient.Client
+	mutex   sync.Mutex
+	pins    map[metadata.ContentID]*sharedPin
 }
 
 type sharedPin struct {
@@ -55,11 +58,11 @@ func (registry *pinRegistry) leavePin(content metadata.ContentID, pin *sharedPin
 }
 
 // acquirePin keeps a content from being collected until unpin is called.
-func (store *Store) acquirePin(ctx context.Context, id tablet.ID, address metadata.ContentAddress) (unpin func(), err error) {
-	pin := store.pins.joinPin(address.Content)
-	pin.creation.Do(func() { pin.err = store.createPin(context.WithoutCancel(ctx), id, address, pin) })
+func (registry *pinRegistry) acquirePin(ctx context.Context, id tablet.ID, address metadata.ContentAddress) (unpin func(), err error) {
+	pin := registry.joinPin(address.Content)
+	pin.creation.Do(func() { pin.err = registry.createPin(context.WithoutCancel(ctx), id, address, pin) })
 	unpin = func() {
-		if store.pins.leavePin(address.Content, pin) && pin.release != nil {
+		if registry.leavePin(address.Content, pin) && pin.release != nil {
 			pin.release()
 		}
 	}
@@ -71,13 +74,13 @@ func (store *Store) acquirePin(ctx context.Context, id tablet.ID, address metada
 }
 
 // createPin takes a context that does not end: a pin that is cancelled in flight could outlast its release.
-func (store *Store) createPin(ctx context.Context, id tablet.ID, address metadata.ContentAddress, pin *sharedPin) error {
+func (registry *pinRegistry) createPin(ctx context.Context, id tablet.ID, address metadata.ContentAddress, pin *sharedPin) error {
 	request := metadata.PinRequest{ContentAddress: address, Pin: rand.Uint64()}
 	updatePin := func(ctx context.Context) error {
-		ctx, cancel := newCleanupContext(ctx)
+		ctx, cancel := tabletcall.NewCleanupContext(ctx)
 		defer cancel()
 		startedAt := time.Now()
-		_, err := callTablet(ctx, store, metadata.UpdatePin, id, request)
+		_, err := tabletcall.Invoke(ctx, registry.cluster, metadata.UpdatePin, id, request)
 		if err == nil {
 			pin.renewedAt.Store(&startedAt)
 		}
@@ -86,7 +89,7 @@ func (store *Store) createPin(ctx context.Context, id tablet.ID, address metadat
 	if err := updatePin(ctx); err != nil {
 		return err
 	}
-	stopRenewing := startRenewing(ctx, func(ctx context.Context) { _ = updatePin(ctx) })
+	stopRenewing := tabletcall.StartRenewing(ctx, func(ctx context.Context) { _ = updatePin(ctx) })
 	pin.release = func() {
 		stopRenewing()
 		request.IsRelease = true

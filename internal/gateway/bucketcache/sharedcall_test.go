@@ -1,4 +1,4 @@
-package object
+package bucketcache
 
 import (
 	"context"

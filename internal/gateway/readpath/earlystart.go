@@ -1,4 +1,4 @@
-package object
+package readpath
 
 import (
 	"context"
@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"restripe/internal/base/datakey"
+	"restripe/internal/gateway/tabletcall"
 )
 
 const (
@@ -23,8 +24,8 @@ type windowTail struct {
 }
 
 // mayStartEarly is false on a gateway that is busy with downloads. Every window is slow there, and their pins would add a fifth to its work.
-func (stream *reader) mayStartEarly(next *window) bool {
-	memory := stream.readMemory.full
+func (stream *Stream) mayStartEarly(next *window) bool {
+	memory := stream.shared.memory.full
 	return next.grant.Pool == memory && next.grant.ByteCount > minEarlyStartBytes && memory.IsHalfFree()
 }
 
@@ -45,9 +46,9 @@ func (loaded *window) splitFirstChunk(dataSlots int) {
 
 // startEarly reads a full window that ends the range. It returns once it has the first chunk, and either the others or a pin:
 // only a content that cannot be freed may be sent before all of it has arrived. The first chunk goes ahead, so that it has the link to itself.
-func (stream *reader) startEarly(next *window) error {
+func (stream *Stream) startEarly(next *window) error {
 	stream.current = next
-	next.splitFirstChunk(stream.cluster.GetMap().Settings.Code.DataSlots)
+	next.splitFirstChunk(stream.shared.cluster.GetMap().Settings.Code.DataSlots)
 	if err := stream.readPiece(stream.ctx, next.reads[0]); err != nil {
 		return err
 	}
@@ -74,7 +75,7 @@ func (stream *reader) startEarly(next *window) error {
 	case <-pinned:
 		return nil
 	case <-stream.ctx.Done():
-		return classifyError(context.Cause(stream.ctx))
+		return tabletcall.ClassifyError(context.Cause(stream.ctx))
 	}
 }
 
