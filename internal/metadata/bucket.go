@@ -36,6 +36,12 @@ type Bucket struct {
 	Directory Directory `cbor:"200,keyasint,omitzero"`
 }
 
+// Error kinds of the creation and the lookup of a bucket.
+const (
+	ErrNoSuchBucket errkind.Kind = "no such bucket"
+	ErrBucketExists errkind.Kind = "bucket exists"
+)
+
 // ErrBucketNameTaken means that another owner has a bucket with the name.
 const ErrBucketNameTaken errkind.Kind = "bucket name taken"
 
@@ -52,7 +58,8 @@ const (
 	AdvanceDeletion tablet.Method[DeletionRequest, Bucket] = "metadata.AdvanceDeletion"
 )
 
-func getBucket(reader tablet.Reader, name string) (Bucket, error) {
+// ReadBucket is GetBucket on the leader of the root.
+func ReadBucket(reader tablet.Reader, name string) (Bucket, error) {
 	bucket, exists, err := bucketTable.Get(reader, []byte(name))
 	if err == nil && !exists {
 		err = ErrNoSuchBucket.Errorf("bucket %q does not exist", name)
@@ -61,7 +68,7 @@ func getBucket(reader tablet.Reader, name string) (Bucket, error) {
 }
 
 func getBucketWithID(reader tablet.Reader, name string, id BucketID) (Bucket, error) {
-	bucket, err := getBucket(reader, name)
+	bucket, err := ReadBucket(reader, name)
 	if err == nil && bucket.ID != id {
 		err = ErrNoSuchBucket.Errorf("bucket %q was deleted", name)
 	}
@@ -112,6 +119,7 @@ type DeletionRequest struct {
 	Step DeletionStep
 }
 
+// advanceDeletion is the transaction of AdvanceDeletion.
 func advanceDeletion(transaction *tablet.Transaction, request DeletionRequest) (Bucket, error) {
 	bucket, err := getBucketWithID(transaction, request.Name, request.ID)
 	if err != nil {
@@ -141,4 +149,12 @@ func advanceDeletion(transaction *tablet.Transaction, request DeletionRequest) (
 	}
 	bucketTable.Put(transaction, []byte(bucket.Name), bucket)
 	return bucket, nil
+}
+
+// RestoreBucket stores the record of a backup, and cancels its unfinished deletion or change.
+func RestoreBucket(transaction *tablet.Transaction, bucket Bucket) {
+	// Map versions start again, and the first one lists all tablets.
+	bucket.IsDeleting, bucket.IsChanging, bucket.MapVersion = false, false, 1
+	bucketTable.Put(transaction, []byte(bucket.Name), bucket)
+	indexBucket(transaction, bucket)
 }

@@ -38,5 +38,5 @@ func refreshBucket(reader tablet.Reader, request RefreshRequest) (Bucket, error)
 			return header.Bucket, err
 		}
 	}
-	return getBucket(reader, request.Name)
+	return ReadBucket(reader, request.Name)
 }

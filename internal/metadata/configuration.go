@@ -19,8 +19,6 @@ const (
 	// ErrBucketFrozen means that a configuration change is unfinished. The caller runs FinishChange and retries.
 	ErrBucketFrozen       errkind.Kind = "bucket frozen"
 	ErrInvalidBucketState errkind.Kind = "invalid bucket state"
-	// ErrEncryptionChanged means that a write has used an outdated record of its bucket, and has had no effect.
-	ErrEncryptionChanged errkind.Kind = "default encryption changed"
 )
 
 const markerConcurrency = 32
@@ -126,7 +124,8 @@ func (change ConfigurationChange) applyChange(configuration Configuration) (Conf
 const (
 	// BeginChange fails with ErrBucketFrozen while an earlier change is unfinished.
 	BeginChange tablet.Method[ChangeRequest, Bucket] = "metadata.BeginChange"
-	endChange   tablet.Method[Bucket, Empty]         = "metadata.EndChange"
+	// endChange takes the Name, ID and ConfigurationEpoch of a bucket whose markers have all installed the change.
+	endChange tablet.Method[Bucket, Empty] = "metadata.EndChange"
 )
 
 // ChangeRequest changes the configuration of the bucket with this name and ID.
@@ -144,7 +143,7 @@ func recordChange(transaction *tablet.Transaction, request ChangeRequest) (Bucke
 		return bucket, err
 	}
 	if bucket.IsChanging {
-		return bucket, errBucketFrozen
+		return bucket, ErrBucketFrozen.Errorf("the configuration of the bucket is being changed")
 	}
 	previous := bucket.Configuration
 	if bucket.Configuration, err = request.applyChange(previous); err != nil {

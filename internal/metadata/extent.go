@@ -39,20 +39,18 @@ func newRowRecord(volume *Volume, extent Extent) rowRecord {
 	return rowRecord{ChunkBlocks: shape.ChunkBlocks, UsedSlots: shape.UsedSlots}
 }
 
-// registerExtent makes the row that a gateway has written live, and its extent a member.
-func registerExtent(transaction *tablet.Transaction, request BodyRequest) error {
-	extent := *request.Extent
+// registerExtent stores extent at key, makes the row that a gateway has written live, and its extent a member.
+func registerExtent(transaction *tablet.Transaction, key []byte, extent Extent, bucket BucketID, volumeCreatedAt time.Time) error {
 	if extent.IsMoved() {
 		return errkind.Invalid.Errorf("the extent of a body must start its row, got offset %d", extent.Offset)
 	}
-	volume, row, err := requireRegistrableRow(transaction, extent, request.VolumeCreatedAt)
+	volume, row, err := requireRegistrableRow(transaction, extent, volumeCreatedAt)
 	if err != nil {
 		return err
 	}
-	key := table.AppendInteger(request.getBodyKey(), request.EndOffset)
 	extentTable.Put(transaction, key, extent)
 	putMember(transaction, extent, memberRecord{
-		ExtentKey: key, Bucket: request.Bucket, RegisteredSeconds: transaction.GetTime().Unix(), IsUnpacked: volume.Kind == StagingVolume,
+		ExtentKey: key, Bucket: bucket, RegisteredSeconds: transaction.GetTime().Unix(), IsUnpacked: volume.Kind == StagingVolume,
 	})
 	putLiveRow(transaction, extent, row)
 	addCounter(transaction, extent.Volume, logicalBytesIndex, extent.Length)
@@ -178,4 +176,13 @@ func RemoveFreedRows(transaction *tablet.Transaction, id shard.VolumeID, freed [
 
 func getRowBlocks(row table.Row[rowRecord]) shard.Range {
 	return shard.Range{Start: table.GetFinalInteger(row.Key), Count: row.Record.ChunkBlocks}
+}
+
+// AppendLostRows appends the first block of each row that a restore has found to be undecodable.
+func AppendLostRows(firstBlocks []int64, reader tablet.Reader, id shard.VolumeID) ([]int64, error) {
+	err := lostTable.Scan(reader, table.Span{Prefix: newVolumeKey(id)}, func(row table.Row[rowRecord]) (bool, error) {
+		firstBlocks = append(firstBlocks, getRowBlocks(row).Start)
+		return true, nil
+	})
+	return firstBlocks, err
 }

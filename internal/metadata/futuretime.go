@@ -23,7 +23,7 @@ func CorrectFutureTimes(ctx context.Context, leader *tablet.Leader) error {
 		return getEnqueueTime(row.Key).Sub(now) > clock.MaxSkew
 	}, func(transaction *tablet.Transaction, row table.Row[Empty]) {
 		garbageTable.Delete(transaction, row.Key)
-		enqueueGarbage(transaction, row.Key[timeKeySize:])
+		enqueueGarbage(transaction, getGarbagePrefix(row.Key))
 	})
 	pinErr := correctRecords(ctx, leader, pinTable, nil, func(row table.Row[pinSet], now time.Time) bool {
 		return len(row.Record.selectUnexpired(now.Add(LeaseDuration+clock.MaxSkew))) > 0

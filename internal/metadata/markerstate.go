@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"context"
+
 	"restripe/internal/base/datakey"
 	"restripe/internal/base/errkind"
 	"restripe/internal/metadata/lifecycle"
@@ -199,3 +200,6 @@ func getUnfrozenMarker(reader tablet.Reader, bucket BucketID) (marker, error) {
 	}
 	return current, err
 }
+
+// ErrEncryptionChanged means that a write has used an outdated record of its bucket, and has had no effect.
+const ErrEncryptionChanged errkind.Kind = "default encryption changed"

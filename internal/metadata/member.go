@@ -195,3 +195,12 @@ func indexExtents(transaction *tablet.Transaction, rows []table.Row[Extent], max
 	memberScanTable.Put(transaction, nil, scan)
 	return nil
 }
+
+// RestartMemberIndex makes the next IndexMembers visit all extents.
+func RestartMemberIndex(transaction *tablet.Transaction) { memberScanTable.Delete(transaction, nil) }
+
+// IsMemberIndexComplete reports whether IndexMembers has finished.
+func IsMemberIndexComplete(reader tablet.Reader) (bool, error) {
+	scan, _, err := memberScanTable.Get(reader, nil)
+	return scan.IsComplete, err
+}

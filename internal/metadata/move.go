@@ -14,7 +14,7 @@ import (
 // oldCopyContent is the content of the extents that moves have replaced. No version has it, because NewContentID starts
 // with the time. The old copies of one move form one body of it, which is garbage from the start, so the garbage delay,
 // `gc` and the punch steps treat them like deleted data.
-var oldCopyContent ContentID
+var oldCopyContent [16]byte
 
 // IsOldCopyKey reports whether the key of an extent record is that of an old copy, which no object references.
 func IsOldCopyKey(extentKey []byte) bool { return bytes.HasPrefix(extentKey, oldCopyContent[:]) }
@@ -98,7 +98,7 @@ func swapMembers(transaction *tablet.Transaction, move Move, row rowRecord) (Mov
 	destination := move.Members[0].NewExtent
 	result, sources := MoveResult{Volumes: []shard.VolumeID{destination.Volume}}, rowChanges{}
 	// The destination is never reused, so its row key is a unique body ID.
-	oldCopyBody := newBodyKey(oldCopyContent, BodyID(getRowKey(destination)))
+	oldCopyBody := slices.Concat(oldCopyContent[:], getRowKey(destination))
 	var counts movedRow
 	for _, member := range move.Members {
 		counts.TotalBytes += member.NewExtent.Length

@@ -10,6 +10,7 @@ import (
 
 	"restripe/internal/base/errkind"
 	"restripe/internal/tablet"
+	"restripe/internal/tablet/table"
 	"restripe/internal/tablet/tablettest"
 )
 
@@ -84,14 +85,15 @@ func TestDeliveryOverridesOnlyAnExpiredSuspensionAndFailsItsBackup(t *testing.T)
 	f.requireUpdate(func(transaction *tablet.Transaction) error {
 		for backup, age := range []time.Duration{time.Hour, -time.Hour, time.Hour} {
 			id := [16]byte{byte(backup)}
-			suspensionTable.Put(transaction, id[:], suspension{transaction.GetTime().Add(-age)})
+			const renewalTable table.Table[map[int]time.Time] = 0x93
+			renewalTable.Put(transaction, id[:], map[int]time.Time{1: transaction.GetTime().Add(-age)})
 		}
 		return nil
 	})
 	// Nothing has overridden this suspension, so its backup may continue.
 	require.NoError(t, updateBackup(2, RenewSuspension))
 	require.ErrorIs(t, outbox.DeliverMessages(t.Context()), ErrSuspended)
-	require.ErrorIs(t, UpdateLocally(t.Context(), f.leader, "", checkTransfersAllowed), ErrSuspended)
+	require.ErrorIs(t, UpdateLocally(t.Context(), f.leader, "", requireUnsuspended), ErrSuspended)
 	f.requireQueueLengths(1, 0)
 
 	require.NoError(t, updateBackup(2, EndSuspension))

@@ -76,3 +76,6 @@ func checkRows(reader tablet.Reader, rows table.Table[rowRecord], id shard.Volum
 	}
 	return hasRow, err
 }
+
+// maxChunkSize is the largest chunk size that the settings allow.
+const maxChunkSize = 4 << 20

@@ -1,7 +1,6 @@
 package metadata
 
 import (
-	"cmp"
 	"context"
 	"time"
 
@@ -72,8 +71,7 @@ func decrementBucketCount(transaction *tablet.Transaction, owner string) error {
 func serveCreateBucket(ctx context.Context, leader *tablet.Leader, id tablet.RequestID, bucket Bucket) (Empty, error) {
 	return runWithBucketIndexes(ctx, leader, func() (Empty, error) {
 		return tablet.Update(ctx, leader, id, "owner "+bucket.Owner, func(transaction *tablet.Transaction) (Empty, error) {
-			response, err := createBucket(transaction, bucket)
-			return response, cmp.Or(err, admitWrites(transaction, bucket))
+			return withSpaceCheck(createBucket)(transaction, bucket)
 		})
 	})
 }

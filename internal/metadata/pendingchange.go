@@ -21,9 +21,7 @@ const pendingChangeInterval = time.Second
 func FinishAbandonedChanges(ctx context.Context, leader *tablet.Leader, router *routing.Router) {
 	var previousVersions map[string]uint64
 	clock.RunPeriodically(ctx, "finish changes of bucket configurations", pendingChangeInterval, func(ctx context.Context) error {
-		versions, err := runWithBucketIndexes(ctx, leader, func() (map[string]uint64, error) {
-			return tablet.ViewUnconfirmed(leader, listPendingChanges)
-		})
+		versions, err := ListPendingChanges(ctx, leader)
 		var changes errgroup.Group
 		changes.SetLimit(markerConcurrency)
 		for name, version := range versions {
@@ -36,7 +34,13 @@ func FinishAbandonedChanges(ctx context.Context, leader *tablet.Leader, router *
 	})
 }
 
-// listPendingChanges returns the version of each record of pendingChangeTable, by bucket name.
+// ListPendingChanges returns the buckets that have IsChanging set, by name, each with a version that identifies the change.
+func ListPendingChanges(ctx context.Context, root *tablet.Leader) (map[string]uint64, error) {
+	return runWithBucketIndexes(ctx, root, func() (map[string]uint64, error) {
+		return tablet.ViewUnconfirmed(root, listPendingChanges)
+	})
+}
+
 func listPendingChanges(reader tablet.Reader) (map[string]uint64, error) {
 	if err := requireBucketIndexes(reader); err != nil {
 		return nil, err

@@ -106,14 +106,11 @@ func restoreBatch(transaction *tablet.Transaction, id tablet.ID, batch RestoreBa
 		transaction.Put(record.Key, record.Value)
 	}
 	// The backup may be of records format 1, and a scan of the empty tablet may have finished.
-	memberScanTable.Delete(transaction, nil)
+	RestartMemberIndex(transaction)
 	resetRecount(transaction)
 	for _, bucket := range batch.Buckets {
 		if id == RootTablet {
-			// Map versions start again, and the first one lists all tablets.
-			bucket.IsDeleting, bucket.IsChanging, bucket.MapVersion = false, false, 1
-			bucketTable.Put(transaction, []byte(bucket.Name), bucket)
-			indexBucket(transaction, bucket)
+			RestoreBucket(transaction, bucket)
 			continue
 		}
 		// Only a bucket that was created during the backup lacks a marker, and none of its keys has moved.
@@ -137,7 +134,6 @@ func restoreBatch(transaction *tablet.Transaction, id tablet.ID, batch RestoreBa
 }
 
 func handleRestore(host *tablet.Host) {
-	HandleView(host, CheckExtentLost, IsExtentLost)
 	RestoreRecords.Handle(host, func(ctx context.Context, leader *tablet.Leader, id tablet.RequestID, batch RestoreBatch) (Empty, error) {
 		if err := leader.CheckRestoreEpoch(uint32(batch.Epoch)); err != nil {
 			return Empty{}, err

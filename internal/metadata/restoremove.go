@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"restripe/internal/base/errkind"
+	"restripe/internal/erasure"
 	"restripe/internal/shard"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/table"
@@ -48,8 +49,8 @@ type RecoveredRow struct {
 
 // NewRecoveredVolume returns the record of a packed volume that the backup does not list, as yet without profile and
 // shards. It is sealed, and it has never been scrubbed. Its next shard number belongs to epoch.
-func NewRecoveredVolume(id shard.VolumeID, settings Settings, epoch RestoreEpoch) Volume {
-	return Volume{ID: id, Kind: PackedVolume, Code: settings.Code, IsSealed: true, ShardCount: epoch.getFirstNumber()}
+func NewRecoveredVolume(id shard.VolumeID, code erasure.Code, epoch RestoreEpoch) Volume {
+	return Volume{ID: id, Kind: PackedVolume, Code: code, IsSealed: true, ShardCount: epoch.getFirstNumber()}
 }
 
 func putRecoveredVolume(transaction *tablet.Transaction, volume Volume) error {

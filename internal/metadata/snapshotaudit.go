@@ -153,7 +153,7 @@ func (audit *TabletAudit) precedesCommit(decision message) bool {
 // ResolveRecord returns what a restore stores for a record of any tablet. A nil key stores nothing.
 func (audit SnapshotAudit) ResolveRecord(record tablet.Record) tablet.Record {
 	switch {
-	case suspensionTable.HasKey(record.Key):
+	case IsSuspensionKey(record.Key):
 		return tablet.Record{}
 	case pendingTable.HasKey(record.Key) && audit.orphans[ContentID(record.Key[1:])]:
 		return newGarbageRecord(ContentID(record.Key[1:]))

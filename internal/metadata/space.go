@@ -22,7 +22,7 @@ func admitWrites(transaction *tablet.Transaction, request any) error {
 // been admitted and blocks its bucket until it ends.
 func isAlwaysAdmitted(request any) bool {
 	switch request := request.(type) {
-	case PinRequest, DeletionRequest, epochRequest, ContentAddress, SuspensionRequest:
+	case PinRequest, ContentAddress:
 		// A ContentAddress is the request of AbortUpload, AbortTicket or FenceUpload.
 		return true
 	case BodyRequest:

@@ -20,6 +20,23 @@ const ErrSuspended errkind.Kind = "suspended"
 // that overrides a suspension also deletes it, which fails the backup.
 const SuspensionDuration = time.Minute
 
+// suspensionTable has a record for each running backup, in the root and in every object tablet.
+const suspensionTable table.Table[suspension] = 0x93
+
+// IsSuspensionKey reports whether a tablet key is that of a suspension.
+func IsSuspensionKey(key []byte) bool { return suspensionTable.HasKey(key) }
+
+// registerSuspensionHandler makes host serve UpdateSuspension, also in a tablet that is low on space.
+func registerSuspensionHandler(host *tablet.Host) {
+	UpdateSuspension.Handle(host, func(
+		ctx context.Context, leader *tablet.Leader, id tablet.RequestID, request SuspensionRequest,
+	) (Empty, error) {
+		return tablet.Update(ctx, leader, id, string(request.Backup[:]), func(transaction *tablet.Transaction) (Empty, error) {
+			return updateSuspension(transaction, request)
+		})
+	})
+}
+
 type suspension struct {
 	RenewedAt time.Time `cbor:"1,keyasint"`
 }
@@ -45,8 +62,7 @@ type SuspensionRequest struct {
 	Action SuspensionAction
 }
 
-func (request SuspensionRequest) getLockKey() string { return string(request.Backup[:]) }
-
+// updateSuspension is the transaction of UpdateSuspension.
 func updateSuspension(transaction *tablet.Transaction, request SuspensionRequest) (Empty, error) {
 	version, err := suspensionTable.GetVersion(transaction, request.Backup[:])
 	switch {
@@ -83,11 +99,6 @@ func expireSuspensions(ctx context.Context, leader *tablet.Leader) error {
 		suspensionTable.Delete(transaction, row.Key)
 	}
 	return expireRecords(ctx, leader, suspensionTable, isExpired, discard)
-}
-
-// checkTransfersAllowed runs in the root's transaction that begins a batch.
-func checkTransfersAllowed(transaction *tablet.Transaction) error {
-	return requireUnsuspended(transaction)
 }
 
 // FindRunningBatch is a method of the root. It returns the name of a bucket with records in two tablets, or "".

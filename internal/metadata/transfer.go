@@ -105,6 +105,7 @@ func (directory Directory) IsBalancing(id tablet.ID) bool {
 	})
 }
 
+// beginTransfer is the transaction of BeginTransfer.
 func beginTransfer(transaction *tablet.Transaction, request TransferRequest) (Empty, error) {
 	_, err := changeDirectory(transaction, request.Name, request.ID, func(bucket *Bucket) error {
 		bucket.Directory = bucket.GetDirectory()
@@ -120,7 +121,7 @@ func (directory *Directory) beginTransfer(request TransferRequest) error {
 	}
 	region, isConversion := transfer.Region, transfer.Reason == Conversion
 	isValid := region.Slots == AllSlots || !isConversion && maxSlotCount%region.Slots.getPeriod() == 0
-	if region.isEmpty() || !isValid || transfer.Destination == RootTablet {
+	if region.isEmpty() || !isValid || transfer.Destination == 0 {
 		return errkind.Invalid.Errorf(
 			"slots %x of the keys %s cannot move to tablet %d", region.Slots, region.Keys, transfer.Destination)
 	}
@@ -238,7 +239,7 @@ func BeginBatch(
 			bucket.Tablets = append(bucket.Tablets, transfer.Destination)
 			bucket.MapVersion = max(bucket.MapVersion, mapVersion)
 		}
-		return checkTransfersAllowed(transaction)
+		return requireUnsuspended(transaction)
 	})
 }
 

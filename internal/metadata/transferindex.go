@@ -35,7 +35,9 @@ func setIndexEntry(transaction *tablet.Transaction, index table.Table[Empty], na
 }
 
 func addRangeCount(transaction *tablet.Transaction, delta int) {
-	addToCounter(transaction, rangeCountTable.NewKey(nil), int64(delta))
+	if delta != 0 {
+		transaction.Add(rangeCountTable.NewKey(nil), int64(delta))
+	}
 }
 
 // ReadRangeCount returns the number of ranges of all buckets, without the hashed ones.
@@ -60,15 +62,12 @@ func ReadTransfers(root tablet.Reader) ([]Bucket, error) {
 	names, err := ReadBusyBucketNames(root)
 	buckets := make([]Bucket, len(names))
 	for index, name := range names {
-		if buckets[index], err = getBucket(root, name); err != nil {
+		if buckets[index], err = ReadBucket(root, name); err != nil {
 			return nil, err
 		}
 	}
 	return buckets, err
 }
-
-// ReadBucket is the handler of GetBucket.
-func ReadBucket(root tablet.Reader, name string) (Bucket, error) { return getBucket(root, name) }
 
 func getBucketByID(root tablet.Reader, id BucketID) (Bucket, error) {
 	if err := requireBucketIndexes(root); err != nil {

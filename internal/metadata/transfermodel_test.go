@@ -59,7 +59,7 @@ func newTransferModel(t *testing.T, seed uint64, eventCounts map[string]int) *tr
 		m.tablets[id].applyMarkerAction(CreateMarker, 0, bucket.Configuration)
 	}
 	m.root.requireUpdate(func(transaction *tablet.Transaction) error {
-		bucketTable.Put(transaction, []byte(bucket.Name), bucket)
+		RestoreBucket(transaction, bucket)
 		return nil
 	})
 	m.records = []Bucket{bucket}
@@ -75,7 +75,7 @@ func (m *transferModel) recordChange(err error) {
 		return
 	}
 	require.NoError(m.t, err)
-	bucket, err := runView(m.root, getBucket, "bucket")
+	bucket, err := runView(m.root, ReadBucket, "bucket")
 	require.NoError(m.t, err)
 	m.records = append(m.records, bucket)
 }

@@ -17,12 +17,12 @@ var errScanLimit = errors.New("the scans have reached their record limit")
 // findBodyStates returns the states of the bodies that have an extent in an unreadable row. All others are stored. It starts from
 // those rows, so its cost is independent of the upload's size. It returns nil if they have too many members, or may lack a member record.
 func (finder *lostPartFinder) findBodyStates() (map[BodyID]partState, error) {
-	scan, _, err := memberScanTable.Get(finder.reader, nil)
+	isIndexComplete, err := IsMemberIndexComplete(finder.reader)
 	if err != nil {
 		return nil, err
 	}
 	reader, states := &limitedReader{Reader: finder.reader}, map[BodyID]partState{}
-	if scan.IsComplete {
+	if isIndexComplete {
 		reader.remainingCount = maxUnreadableRecords
 	}
 	err = volumeTable.Scan(finder.reader, table.Span{}, func(row table.Row[Volume]) (bool, error) {
@@ -49,10 +49,7 @@ func (finder *lostPartFinder) listUnreadablePrefixes(reader tablet.Reader, volum
 		firstBlocks, err = ListOverlappingRows(reader, volume.ID, volume.UndecodableBlocks)
 	}
 	if volume.HasLostRows && err == nil {
-		err = lostTable.Scan(reader, table.Span{Prefix: newVolumeKey(volume.ID)}, func(row table.Row[rowRecord]) (bool, error) {
-			firstBlocks = append(firstBlocks, getRowBlocks(row).Start)
-			return true, nil
-		})
+		firstBlocks, err = AppendLostRows(firstBlocks, reader, volume.ID)
 	}
 	for _, block := range firstBlocks {
 		prefixes = append(prefixes, newRowKey(volume.ID, block))

@@ -8,6 +8,7 @@ import (
 	"restripe/internal/base/errkind"
 	"restripe/internal/metadata/lifecycle"
 	"restripe/internal/tablet"
+	"restripe/internal/tablet/table"
 )
 
 // LeaseDuration is how long a body in progress or a pin survives without renewal. Expiry can fail a
@@ -73,7 +74,8 @@ func appendExtent(transaction *tablet.Transaction, request BodyRequest) error {
 	if request.Extent == nil {
 		return nil
 	}
-	return registerExtent(transaction, request)
+	key := table.AppendInteger(request.getBodyKey(), request.EndOffset)
+	return registerExtent(transaction, key, *request.Extent, request.Bucket, request.VolumeCreatedAt)
 }
 
 // admitBody checks the bucket and the upload of a body. A body starts on the owner of its key, or on the home of its

@@ -295,7 +295,7 @@ func TestProfileIsInferredFromFiles(t *testing.T) {
 func TestShardsAreInferredFromFiles(t *testing.T) {
 	const placeholder = 99
 	settings := metadata.NewDefaultSettings()
-	volume := metadata.NewRecoveredVolume(packedVolume, settings, 1)
+	volume := metadata.NewRecoveredVolume(packedVolume, settings.Code, 1)
 	volume.Profile = narrowProfile
 	firstNumber := volume.ShardCount
 	data, whole, half := erasure.NewDataRole, erasure.NewParityRole(0, 0, 12), erasure.NewParityRole(0, 6, 12)

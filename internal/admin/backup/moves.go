@@ -129,7 +129,7 @@ func (r *restorer) storeRecoveredRows(ctx context.Context, survey *tabletSurvey,
 }
 
 func (r *restorer) newRecoveredVolume(id shard.VolumeID, rows []*foundRow) *metadata.Volume {
-	volume := metadata.NewRecoveredVolume(id, r.clusterMap.Config.Settings, r.epoch)
+	volume := metadata.NewRecoveredVolume(id, r.clusterMap.Config.Settings.Code, r.epoch)
 	volume.CreatedAt = r.StartedAt
 	files := r.survey.files[id]
 	for _, file := range files {

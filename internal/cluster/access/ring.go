@@ -40,7 +40,7 @@ const (
 )
 
 func registerRingHandlers(host *tablet.Host) {
-	metadata.HandleView(host, GetRing, getRing)
+	GetRing.HandleView(host, getRing)
 	handleUpdate(host, ReplaceRing, replaceRing)
 	handleUpdate(host, SealSecrets, sealSecrets)
 }

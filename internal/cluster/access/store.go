@@ -43,11 +43,11 @@ func RegisterHandlers(host *tablet.Host) {
 	handleKeyUpdate(host, CreateKey, createKey)
 	handleKeyUpdate(host, RevokeKey, revokeKey)
 	handleKeyUpdate(host, SetGrant, setGrant)
-	metadata.HandleView(host, ListKeys, listKeys)
-	metadata.HandleView(host, GetChanges, ReadChanges)
+	ListKeys.HandleView(host, listKeys)
+	GetChanges.HandleView(host, ReadChanges)
 	handleUpdate(host, ChangeCustomer, changeCustomer)
 	handleUpdate(host, ResetCustomer, resetCustomer)
-	metadata.HandleView(host, GetCustomerRecord, getCustomer)
+	GetCustomerRecord.HandleView(host, getCustomer)
 }
 
 func handleUpdate[Request, Response any](

@@ -78,7 +78,7 @@ type Page struct {
 
 // RegisterHandlers makes host serve the methods of this package.
 func RegisterHandlers(host *tablet.Host) {
-	metadata.HandleView(host, ListEvents, listEvents)
+	ListEvents.HandleView(host, listEvents)
 	handleUpdate(host, RecordPurge, func(*tablet.Transaction, string) error { return nil })
 	handleUpdate(host, RecordRotation, func(*tablet.Transaction, string) error { return nil })
 	handleUpdate(host, RecordLossDeclaration, func(*tablet.Transaction, tablet.LossDeclaration) error { return nil })

@@ -47,7 +47,7 @@ type RevocationRequest struct {
 }
 
 func (service *Service) registerCertificateHandlers(host *tablet.Host) {
-	metadata.HandleView(host, ListCertificates, listCertificates)
+	ListCertificates.HandleView(host, listCertificates)
 	RegisterCertificate.Handle(host, func(
 		ctx context.Context, leader *tablet.Leader, id tablet.RequestID, _ metadata.Empty,
 	) (metadata.Empty, error) {
