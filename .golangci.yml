@@ -115,6 +115,12 @@ linters:
             - restripe/internal/shard
             - restripe/internal/tablet
             - restripe/internal/metadata
+        metadata-records:
+          list-mode: lax
+          files: ["**/internal/metadata/{keyspace,suspension,bucketmeta,volumemeta}/**", "!$test"]
+          deny:
+            - {pkg: "restripe/internal/metadata$", desc: "objects are the highest layer of the metadata"}
+            - {pkg: restripe/internal/metadata/volumemeta, desc: "only objects refer to volumes"}
         cluster:
           list-mode: lax
           files: ["**/internal/cluster/**", "!$test"]

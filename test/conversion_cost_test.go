@@ -14,7 +14,7 @@ import (
 	"restripe/internal/devtools/devcluster"
 	"restripe/internal/devtools/workload"
 	"restripe/internal/erasure"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 )
 
 const (
@@ -29,14 +29,14 @@ const (
 )
 
 // newTraffic returns the bytes of costRowCount rows for costs in chunks of 1 MiB per row.
-func newTraffic(diskRead, diskWrite, network int64) metadata.Traffic {
+func newTraffic(diskRead, diskWrite, network int64) volumemeta.Traffic {
 	const scale = costRowCount * mebibyte
-	return metadata.Traffic{DiskReadBytes: diskRead * scale, DiskWriteBytes: diskWrite * scale, NetworkBytes: network * scale}
+	return volumemeta.Traffic{DiskReadBytes: diskRead * scale, DiskWriteBytes: diskWrite * scale, NetworkBytes: network * scale}
 }
 
 type expectedCost struct {
 	profile              string
-	minimum, fullRewrite metadata.Traffic
+	minimum, fullRewrite volumemeta.Traffic
 }
 
 var expectedCosts = map[erasure.Basis][]expectedCost{

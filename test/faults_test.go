@@ -17,7 +17,7 @@ import (
 	"restripe/internal/control/ranges/rangestest"
 	"restripe/internal/devtools/workload"
 	"restripe/internal/erasure"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/rpc"
 )
 
@@ -222,7 +222,7 @@ func TestMergeOnTooFewNodesIsRefused(t *testing.T) {
 }
 
 // collectRepairTraffic returns the repair counters of each node except skippedName.
-func (cluster *testCluster) collectRepairTraffic(skippedName string) (traffics []metadata.Traffic) {
+func (cluster *testCluster) collectRepairTraffic(skippedName string) (traffics []volumemeta.Traffic) {
 	manifest := cluster.readManifest()
 	settings, err := config.LoadAdmin(manifest.AdminConfig)
 	require.NoError(cluster.t, err)

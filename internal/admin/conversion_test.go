@@ -8,7 +8,7 @@ import (
 	"restripe/internal/cluster"
 	"restripe/internal/control/coordinator"
 	"restripe/internal/control/reporting"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 )
 
 func TestProgressCountsTrafficOfUncommittedVolumes(t *testing.T) {
@@ -18,7 +18,7 @@ func TestProgressCountsTrafficOfUncommittedVolumes(t *testing.T) {
 		expected      float64
 	}{{cluster.WaveRunning, 40, 0.5}, {cluster.WaveRunning, 90, 0.99}, {cluster.WaveCancelled, 40, 0}, {cluster.WaveFinished, 40, 1}} {
 		progress := coordinator.WaveProgress{
-			Wave: cluster.Wave{State: test.state}, Remaining: metadata.ConversionTotals{LogicalBytes: 120, Minimum: metadata.Traffic{NetworkBytes: 80}},
+			Wave: cluster.Wave{State: test.state}, Remaining: volumemeta.ConversionTotals{LogicalBytes: 120, Minimum: volumemeta.Traffic{NetworkBytes: 80}},
 		}
 		progress.Measured.Conversion.NetworkBytes = test.measuredBytes
 		require.InDelta(t, test.expected, newReport(progress, progress.Wave.StartedAt).ProgressFraction, 1e-9, test)
@@ -28,7 +28,7 @@ func TestProgressCountsTrafficOfUncommittedVolumes(t *testing.T) {
 func TestProgressOfAMergeWaitsForTheRetirements(t *testing.T) {
 	progress := coordinator.WaveProgress{
 		Wave:      cluster.Wave{State: cluster.WaveRunning},
-		Converted: metadata.ConversionTotals{LogicalBytes: 120}, RetiringBytes: 90,
+		Converted: volumemeta.ConversionTotals{LogicalBytes: 120}, RetiringBytes: 90,
 	}
 	require.InDelta(t, 0.25, newReport(progress, progress.Wave.StartedAt).ProgressFraction, 1e-9)
 }

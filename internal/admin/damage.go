@@ -15,6 +15,7 @@ import (
 	"restripe/internal/cluster/redundancy"
 	"restripe/internal/control/reporting"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/bucketmeta"
 )
 
 const (
@@ -103,11 +104,11 @@ type damageListing struct {
 
 func (listing *damageListing) scanBuckets(ctx context.Context, cursor damageCursor) error {
 	listing.report = &DamageReport{Objects: []ObjectHealth{}}
-	var buckets []metadata.Bucket
+	var buckets []bucketmeta.Bucket
 	for len(listing.tablets.IDs) > 0 {
 		var err error
 		if len(buckets) == 0 {
-			buckets, err = callRoot(ctx, listing.client, metadata.ListBucketRecords, cursor.Bucket)
+			buckets, err = callRoot(ctx, listing.client, bucketmeta.ListBucketRecords, cursor.Bucket)
 			if err != nil || len(buckets) == 0 {
 				return err
 			}
@@ -138,7 +139,7 @@ func (listing *damageListing) scanBuckets(ctx context.Context, cursor damageCurs
 
 // scanRange reports a part of the range in which start lies. It returns the next position, or nil at the bucket's end.
 func (listing *damageListing) scanRange(
-	ctx context.Context, bucket metadata.Bucket, start metadata.ContentPosition,
+	ctx context.Context, bucket bucketmeta.Bucket, start metadata.ContentPosition,
 ) (*metadata.ContentPosition, error) {
 	keys, owners := bucket.LocateKeys(start.Key)
 	query := reporting.DamageQuery{

@@ -15,6 +15,7 @@ import (
 	"restripe/internal/control/coordinator"
 	"restripe/internal/control/reporting"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/suspension"
 )
 
 // Scrub asks for a verification of every volume. With shouldWait it returns once all are verified and
@@ -102,7 +103,7 @@ func (client *Client) flushOutboxes(ctx context.Context) error {
 func (client *Client) waitForOutboxes(ctx context.Context) error {
 	return client.waitUntil(ctx, func() (string, error) {
 		err := client.flushOutboxes(ctx)
-		if errors.Is(err, metadata.ErrSuspended) {
+		if errors.Is(err, suspension.ErrSuspended) {
 			return "deletions wait for the end of a metadata backup", nil
 		}
 		return "", err

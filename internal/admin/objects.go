@@ -7,6 +7,8 @@ import (
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/redundancy"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/bucketmeta"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/shard"
 )
 
@@ -60,7 +62,7 @@ func (client *Client) LocateObject(ctx context.Context, bucketName, key string, 
 	if err != nil {
 		return nil, err
 	}
-	bucket, err := callRoot(ctx, client, metadata.GetBucket, bucketName)
+	bucket, err := callRoot(ctx, client, bucketmeta.GetBucket, bucketName)
 	if err != nil {
 		return nil, err
 	}
@@ -73,13 +75,13 @@ func (client *Client) LocateObject(ctx context.Context, bucketName, key string, 
 	}
 	id = response.Object.GetHome(id)
 	location, health := &ObjectLocation{Tablet: uint32(id), Rows: []RowLocation{}}, redundancy.Health{FaultTolerance: clusterMap.Settings.Code.ParitySlots}
-	volumes := map[shard.VolumeID]*metadata.Volume{}
+	volumes := map[shard.VolumeID]*volumemeta.Volume{}
 	listPieces := func(request metadata.PieceRequest) ([]metadata.Piece, error) {
 		return metadata.ListPieces.Call(ctx, router, id, request)
 	}
 	err = metadata.VisitPieces(response.Object, listPieces, func(piece metadata.Piece) error {
 		if volumes[piece.Extent.Volume] == nil {
-			record, err := metadata.GetVolume.Call(ctx, router, id, piece.Extent.Volume)
+			record, err := volumemeta.GetVolume.Call(ctx, router, id, piece.Extent.Volume)
 			if err != nil {
 				return err
 			}
@@ -88,7 +90,7 @@ func (client *Client) LocateObject(ctx context.Context, bucketName, key string, 
 		volume := volumes[piece.Extent.Volume]
 		rowHealth := redundancy.GetRowHealth(clusterMap, volume, piece.Extent)
 		if volume.HasLostRows {
-			if isLost, err := metadata.CheckExtentLost.Call(ctx, router, id, piece.Extent); err != nil {
+			if isLost, err := volumemeta.CheckExtentLost.Call(ctx, router, id, piece.Extent); err != nil {
 				return err
 			} else if isLost {
 				rowHealth = redundancy.LostRowHealth
@@ -112,7 +114,7 @@ func (client *Client) probeAndSyncMap(ctx context.Context) (clusterMap *cluster.
 	return clusterMap.PreviewUnresponsiveNodes(silent), silent, nil
 }
 
-func locateRow(clusterMap *cluster.Map, volume *metadata.Volume, piece metadata.Piece, health redundancy.Health) RowLocation {
+func locateRow(clusterMap *cluster.Map, volume *volumemeta.Volume, piece metadata.Piece, health redundancy.Health) RowLocation {
 	shape := piece.Extent.GetShape(volume.Code.DataSlots)
 	row := RowLocation{
 		Offset: piece.Offset, Length: piece.Extent.Length, Volume: volume.ID.String(), Profile: volume.Profile.String(),

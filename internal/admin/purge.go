@@ -13,6 +13,7 @@ import (
 	"restripe/internal/cluster/audit"
 	"restripe/internal/gateway/object"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/bucketmeta"
 )
 
 const (
@@ -196,7 +197,7 @@ func (run *purge) deleteEntries(ctx context.Context, entries []metadata.ListEntr
 			case result.Err == nil:
 				report.DeletedVersionCount++
 				report.DeletedBytes += entry.Size
-			case errors.Is(result.Err, metadata.ErrLocked):
+			case errors.Is(result.Err, bucketmeta.ErrLocked):
 				locked.VersionCount++
 				locked.LogicalBytes += entry.Size
 				locked.Example = entry.Key + ": " + result.Err.Error()

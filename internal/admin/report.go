@@ -9,7 +9,7 @@ import (
 	"restripe/internal/control/ranges"
 	"restripe/internal/control/reporting"
 	"restripe/internal/erasure"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 )
 
 // Health is the worst state that a Status has evidence of.
@@ -244,17 +244,17 @@ type ConversionReport struct {
 	// SpaceShortfalls, in a plan only, lists the nodes on which the wave does not fit, the largest shortfall first.
 	SpaceShortfalls []reporting.SpaceShortfall `json:"space_shortfalls,omitempty"`
 	// Measured is counted at the sockets and files of the storage nodes, retries included.
-	Measured metadata.Traffic `json:"measured"`
+	Measured volumemeta.Traffic `json:"measured"`
 	// PerNode compares the busiest node's part of Measured with the mean.
 	PerNode coordinator.NodeLoad `json:"per_node"`
 	// Minimum is the planner's cost of LogicalBytes in the cluster's parity basis.
-	Minimum     metadata.Traffic `json:"minimum"`
-	FullRewrite metadata.Traffic `json:"full_rewrite"`
+	Minimum     volumemeta.Traffic `json:"minimum"`
+	FullRewrite volumemeta.Traffic `json:"full_rewrite"`
 	// RowCosts is set only in a dry run.
 	RowCosts []RowCost `json:"row_costs,omitempty"`
 	// Repair, which includes relocation, and Scrub were measured during the wave and are not in Measured.
-	Repair metadata.Traffic `json:"repair"`
-	Scrub  metadata.Traffic `json:"scrub"`
+	Repair volumemeta.Traffic `json:"repair"`
+	Scrub  volumemeta.Traffic `json:"scrub"`
 	// Blocked lists volumes that cannot reach their target until an operator acts.
 	Blocked []reporting.BlockedVolume `json:"blocked"`
 }

@@ -5,13 +5,13 @@ import (
 
 	"restripe/internal/base/release"
 	"restripe/internal/erasure"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/placement"
 )
 
 // ProtectionVersion orders the ProtectionRecords of one cluster.
 type ProtectionVersion struct {
-	RestoreEpoch metadata.RestoreEpoch `json:"restore_epoch"`
+	RestoreEpoch volumemeta.RestoreEpoch `json:"restore_epoch"`
 	// ChangeCount is Config.ProtectionChangeCount.
 	ChangeCount uint64 `json:"change_count"`
 }

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/tablet"
 )
 
@@ -22,15 +23,15 @@ func NewInitializationID() InitializationID { return InitializationID(max(1, ran
 // RootRecord is a committed membership of the root tablet. Every node keeps the newest that it has seen, because the map,
 // which holds that record for the other tablets, can be read only once the root has been found and has recovered.
 type RootRecord struct {
-	RestoreEpoch     metadata.RestoreEpoch `cbor:"1,keyasint"`
-	Membership       tablet.Membership     `cbor:"2,keyasint"`
-	InitializationID InitializationID      `cbor:"3,keyasint,omitempty"`
+	RestoreEpoch     volumemeta.RestoreEpoch `cbor:"1,keyasint"`
+	Membership       tablet.Membership       `cbor:"2,keyasint"`
+	InitializationID InitializationID        `cbor:"3,keyasint,omitempty"`
 }
 
 // RootVersion orders the RootRecords of one InitializationID.
 type RootVersion struct {
 	_                struct{} `cbor:",toarray"`
-	RestoreEpoch     metadata.RestoreEpoch
+	RestoreEpoch     volumemeta.RestoreEpoch
 	MembershipIndex  uint64
 	InitializationID InitializationID
 }

@@ -10,7 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/base/errkind"
-	"restripe/internal/metadata/lifecycle"
+	"restripe/internal/metadata/bucketmeta"
+	"restripe/internal/tablet"
+	"restripe/internal/tablet/table"
 )
 
 func TestMarkerAdmitsWritesOnlyWhileOpen(t *testing.T) {
@@ -32,57 +34,33 @@ func TestMarkerAdmitsWritesOnlyWhileOpen(t *testing.T) {
 
 	f.deleteKeys("key")
 	require.NoError(t, f.updateMarker(RemoveMarker, 0))
-	require.ErrorIs(t, f.updateMarker(ReopenMarker, 2), ErrNoSuchBucket)
-	require.ErrorIs(t, f.commitBody(f.writeBody(f.newAddress("key"), BodyID{}, 1)), ErrNoSuchBucket)
+	require.ErrorIs(t, f.updateMarker(ReopenMarker, 2), bucketmeta.ErrNoSuchBucket)
+	require.ErrorIs(t, f.commitBody(f.writeBody(f.newAddress("key"), BodyID{}, 1)), bucketmeta.ErrNoSuchBucket)
 	f.requireNoLeak()
-}
-
-// The lifecycle rules of 64 buckets can exceed the size limit of a response.
-func TestBucketListOmitsConfigurations(t *testing.T) {
-	f := newFixture(t)
-	require.NoError(t, f.createBucket(Bucket{Name: "name", Owner: "customer", Configuration: Configuration{Lifecycle: lifecycle.Rules{{ID: "rule"}}}}))
-	buckets, err := runView(f, listBuckets, "customer")
-	require.NoError(t, err)
-	require.Len(t, buckets, 1)
-	require.WithinDuration(t, time.Now(), buckets[0].CreatedAt, time.Minute)
-	require.Equal(t, Bucket{Name: "name", CreatedAt: buckets[0].CreatedAt}, buckets[0])
-}
-
-func TestDeletionDoesNotAffectRecreatedBucket(t *testing.T) {
-	f := newFixture(t)
-	original, recreated := Bucket{Name: "name", ID: BucketID{1}}, Bucket{Name: "name", ID: BucketID{2}}
-	require.NoError(t, f.createBucket(original))
-	require.ErrorIs(t, f.createBucket(recreated), ErrBucketExists)
-	original, err := runUpdate(f, advanceDeletion, DeletionRequest{original, BeginDeletion})
-	require.NoError(t, err)
-	require.NoError(t, applyUpdate(f, advanceDeletion, DeletionRequest{original, FinishDeletion}))
-	require.NoError(t, f.createBucket(recreated))
-	require.NoError(t, applyUpdate(f, advanceDeletion, DeletionRequest{recreated, BeginDeletion}))
-	require.ErrorIs(t, applyUpdate(f, advanceDeletion, DeletionRequest{original, FinishDeletion}), ErrNoSuchBucket)
 }
 
 // gatewayStep sends one message of a gateway. An error ends that gateway's script.
 type gatewayStep func() error
 
-func (f *fixture) newDeletionScript(bucket Bucket, isDeleted *bool) []gatewayStep {
+func (f *fixture) newDeletionScript(bucket bucketmeta.Bucket, isDeleted *bool) []gatewayStep {
 	return []gatewayStep{
 		func() (err error) {
-			bucket, err = runUpdate(f, advanceDeletion, DeletionRequest{bucket, BeginDeletion})
+			bucket, err = runUpdate(f, bucketmeta.ApplyDeletionStep, bucketmeta.DeletionRequest{Bucket: bucket, Step: bucketmeta.BeginDeletion})
 			return err
 		},
 		func() error { return f.updateMarker(CloseMarker, bucket.DeletionEpoch) },
 		func() error {
-			err := applyUpdate(f, advanceDeletion, DeletionRequest{bucket, FinishDeletion})
+			err := applyUpdate(f, bucketmeta.ApplyDeletionStep, bucketmeta.DeletionRequest{Bucket: bucket, Step: bucketmeta.FinishDeletion})
 			*isDeleted = *isDeleted || err == nil
 			return err
 		},
 	}
 }
 
-func (f *fixture) newWriteScript(bucket Bucket, isWritten *bool) []gatewayStep {
+func (f *fixture) newWriteScript(bucket bucketmeta.Bucket, isWritten *bool) []gatewayStep {
 	return []gatewayStep{
 		func() (err error) {
-			bucket, err = runUpdate(f, advanceDeletion, DeletionRequest{bucket, CancelDeletion})
+			bucket, err = runUpdate(f, bucketmeta.ApplyDeletionStep, bucketmeta.DeletionRequest{Bucket: bucket, Step: bucketmeta.CancelDeletion})
 			return err
 		},
 		func() error { return f.updateMarker(ReopenMarker, bucket.DeletionEpoch) },
@@ -99,8 +77,8 @@ func TestInterleavedDeletionsNeverLoseAnObject(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
 	var deletionCount, writeCount int
 	for round := range 300 {
-		f.bucket = BucketID(NewContentID())
-		bucket := Bucket{Name: ContentID(f.bucket).String(), ID: f.bucket}
+		f.bucket = bucketmeta.BucketID(NewContentID())
+		bucket := bucketmeta.Bucket{Name: ContentID(f.bucket).String(), ID: f.bucket}
 		require.NoError(t, errors.Join(f.updateMarker(CreateMarker, 0), f.createBucket(bucket)))
 		var isDeleted, isWritten bool
 		scripts := [][]gatewayStep{
@@ -135,4 +113,46 @@ func TestUploadsOfDeletedBucketAreCollected(t *testing.T) {
 	require.NoError(t, f.updateMarker(RemoveMarker, 1))
 	f.expireUploads(Cutoffs{})
 	f.requireNoLeak()
+}
+
+func (f *fixture) createBucket(bucket bucketmeta.Bucket) error {
+	_, err := bucketmeta.ServeCreateBucket(f.t.Context(), f.leader, tablet.RequestID{}, bucket)
+	return err
+}
+
+// commitProbe returns the log index of a new commit.
+func (f *fixture) commitProbe() uint64 {
+	const probeTable table.Table[Empty] = 0xff
+	f.requireUpdate(func(transaction *tablet.Transaction) error {
+		probeTable.Put(transaction, nil, Empty{})
+		return nil
+	})
+	index, err := runView(f, probeTable.GetVersion, nil)
+	require.NoError(f.t, err)
+	return index
+}
+
+func (f *fixture) countCommits(action func()) int {
+	firstIndex := f.commitProbe()
+	action()
+	return int(f.commitProbe() - firstIndex - 1)
+}
+
+func TestRepeatedChangeStepCommitsNothing(t *testing.T) {
+	f := newFixture(t)
+	for index, step := range []struct {
+		action              MarkerAction
+		epoch               uint64
+		expectedCommitCount int
+	}{
+		{FreezeMarker, 1, 1}, {FreezeMarker, 1, 0}, {ConfigureMarker, 1, 1}, {ConfigureMarker, 1, 0},
+		{FreezeMarker, 1, 0}, {FreezeMarker, 2, 1}, {ConfigureMarker, 1, 0}, {ConfigureMarker, 2, 1},
+	} {
+		request := MarkerRequest{Bucket: f.bucket, Name: "name", Action: step.action, ConfigurationEpoch: step.epoch}
+		commitCount := f.countCommits(func() {
+			_, err := serveUpdateMarker(t.Context(), f.leader, tablet.RequestID{}, request)
+			require.NoError(t, err)
+		})
+		require.Equal(t, step.expectedCommitCount, commitCount, "step %d", index)
+	}
 }

@@ -3,7 +3,7 @@ package metadata
 import (
 	"slices"
 
-	"restripe/internal/base/codec"
+	"restripe/internal/metadata/bucketmeta"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/table"
 )
@@ -64,7 +64,7 @@ func (usage *BucketUsage) countVersion(version Object, versionCount int64) {
 	usage.VersionCount += versionCount
 }
 
-func newCounterKey(counters table.Table[int64], bucket BucketID, counter usageCounter, upload []byte) []byte {
+func newCounterKey(counters table.Table[int64], bucket bucketmeta.BucketID, counter usageCounter, upload []byte) []byte {
 	return counters.NewKey(slices.Concat(bucket[:], []byte{byte(counter)}, upload))
 }
 
@@ -75,7 +75,7 @@ func addToCounter(transaction *tablet.Transaction, key []byte, delta int64) {
 }
 
 func addVersionCounts(
-	transaction *tablet.Transaction, counters table.Table[int64], bucket BucketID, change BucketUsage,
+	transaction *tablet.Transaction, counters table.Table[int64], bucket bucketmeta.BucketID, change BucketUsage,
 ) {
 	addToCounter(transaction, newCounterKey(counters, bucket, logicalBytesCounter, nil), change.LogicalBytes)
 	addToCounter(transaction, newCounterKey(counters, bucket, versionCounter, nil), change.VersionCount)
@@ -83,43 +83,43 @@ func addVersionCounts(
 }
 
 // addVersionUsage belongs in every transaction that creates or removes versions. change comes from countVersion.
-func addVersionUsage(transaction *tablet.Transaction, bucket BucketID, change BucketUsage) {
+func addVersionUsage(transaction *tablet.Transaction, bucket bucketmeta.BucketID, change BucketUsage) {
 	addVersionCounts(transaction, bucketUsageTable, bucket, change)
 }
 
 // addTransferredUsage is addVersionUsage for the records that a range transfer imports, or deletes at their source.
-func addTransferredUsage(transaction *tablet.Transaction, bucket BucketID, change BucketUsage) {
+func addTransferredUsage(transaction *tablet.Transaction, bucket bucketmeta.BucketID, change BucketUsage) {
 	addVersionUsage(transaction, bucket, change)
 	addVersionCounts(transaction, transferredUsageTable, bucket, change)
 }
 
 // addPartUsage requires that transaction has read the upload's record.
-func addPartUsage(transaction *tablet.Transaction, bucket BucketID, upload ContentID, change BucketUsage) {
+func addPartUsage(transaction *tablet.Transaction, bucket bucketmeta.BucketID, upload ContentID, change BucketUsage) {
 	addToCounter(transaction, newCounterKey(bucketUsageTable, bucket, partBytesCounter, upload[:]), change.PartBytes)
 	addToCounter(transaction, newCounterKey(bucketUsageTable, bucket, partCounter, upload[:]), change.PartCount)
 }
 
 // deletePartUsage belongs in the transaction that ends an upload in its home. Each upload has counters of its own, so
 // that this reads no parts, and an abort does not conflict with their commits.
-func deletePartUsage(transaction *tablet.Transaction, bucket BucketID, upload ContentID) {
+func deletePartUsage(transaction *tablet.Transaction, bucket bucketmeta.BucketID, upload ContentID) {
 	transaction.Delete(newCounterKey(bucketUsageTable, bucket, partBytesCounter, upload[:]))
 	transaction.Delete(newCounterKey(bucketUsageTable, bucket, partCounter, upload[:]))
 }
 
 // ReadBucketUsage returns the counters of the buckets that store something in this tablet.
-func ReadBucketUsage(reader tablet.Reader) (map[BucketID]BucketUsage, error) {
+func ReadBucketUsage(reader tablet.Reader) (map[bucketmeta.BucketID]BucketUsage, error) {
 	return readCounters(reader, bucketUsageTable.NewKey(nil))
 }
 
 // ReadTransferredUsage returns what range transfers have moved into this tablet, less what they have moved out.
-func ReadTransferredUsage(reader tablet.Reader, bucket BucketID) (BucketUsage, error) {
+func ReadTransferredUsage(reader tablet.Reader, bucket bucketmeta.BucketID) (BucketUsage, error) {
 	usages, err := readCounters(reader, transferredUsageTable.NewKey(bucket[:]))
 	return usages[bucket], err
 }
 
 // ForeignParts is the share of a home's counters that belongs to one foreign upload.
 type ForeignParts struct {
-	Bucket BucketID
+	Bucket bucketmeta.BucketID
 	Usage  BucketUsage
 }
 
@@ -159,10 +159,10 @@ func readPartUsage(reader tablet.Reader, upload ContentAddress) (usage BucketUsa
 }
 
 // readCounters sums the counters whose tablet keys begin with prefix.
-func readCounters(reader tablet.Reader, prefix []byte) (map[BucketID]BucketUsage, error) {
-	usages := map[BucketID]BucketUsage{}
+func readCounters(reader tablet.Reader, prefix []byte) (map[bucketmeta.BucketID]BucketUsage, error) {
+	usages := map[bucketmeta.BucketID]BucketUsage{}
 	err := reader.Scan(prefix, table.GetPrefixEnd(prefix), func(key, value []byte, _ uint64) (bool, error) {
-		bucket, count := BucketID(key[1:]), tablet.DecodeCounter(value)
+		bucket, count := bucketmeta.BucketID(key[1:]), tablet.DecodeCounter(value)
 		usage := usages[bucket]
 		switch usageCounter(key[1+len(bucket)]) {
 		case logicalBytesCounter:
@@ -183,22 +183,8 @@ func readCounters(reader tablet.Reader, prefix []byte) (map[BucketID]BucketUsage
 }
 
 // removeTransferredUsage belongs to the removal of a bucket's marker.
-func removeTransferredUsage(transaction *tablet.Transaction, bucket BucketID) {
+func removeTransferredUsage(transaction *tablet.Transaction, bucket bucketmeta.BucketID) {
 	for _, counter := range []usageCounter{logicalBytesCounter, versionCounter, deleteMarkerCounter} {
 		transaction.Delete(newCounterKey(transferredUsageTable, bucket, counter, nil))
 	}
-}
-
-// ScanBucketRecords visits the root's buckets by name. version changes with the record, so that a caller with a cache
-// need not call decode for every bucket. name and decode are valid during the visit.
-func ScanBucketRecords(
-	reader tablet.Reader, visit func(name []byte, version uint64, decode func() (Bucket, error)) error,
-) error {
-	prefix := bucketTable.NewKey(nil)
-	var record []byte
-	decode := func() (Bucket, error) { return codec.Decode[Bucket](record) }
-	return reader.Scan(prefix, table.GetPrefixEnd(prefix), func(key, value []byte, version uint64) (bool, error) {
-		record = value
-		return true, visit(key[1:], version, decode)
-	})
 }

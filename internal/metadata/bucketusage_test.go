@@ -8,11 +8,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/metadata/bucketmeta"
+	"restripe/internal/metadata/keyspace"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/table"
 )
 
-func (f *fixture) readBucketUsage() map[BucketID]BucketUsage {
+func (f *fixture) readBucketUsage() map[bucketmeta.BucketID]BucketUsage {
 	usages, err := tablet.View(f.t.Context(), f.leader, ReadBucketUsage)
 	require.NoError(f.t, err)
 	return usages
@@ -20,17 +22,17 @@ func (f *fixture) readBucketUsage() map[BucketID]BucketUsage {
 
 func scanVersions(reader tablet.Reader, visit func(ObjectAddress, Object) (bool, error)) error {
 	visitRow := func(row table.Row[Object]) (bool, error) {
-		return visit(ObjectAddress{BucketID(row.Key), parseObjectKey(row.Key)}, row.Record)
+		return visit(ObjectAddress{bucketmeta.BucketID(row.Key), parseObjectKey(row.Key)}, row.Record)
 	}
 	return errors.Join(
 		objectTable.Scan(reader, table.Span{}, visitRow), historyTable.Scan(reader, table.Span{}, visitRow))
 }
 
 // sumRecords computes from the versions and parts what the counters must hold.
-func (f *fixture) sumRecords() map[BucketID]BucketUsage {
-	usages, err := tablet.View(f.t.Context(), f.leader, func(reader tablet.Reader) (map[BucketID]BucketUsage, error) {
-		usages := map[BucketID]BucketUsage{}
-		addUsage := func(bucket BucketID, added BucketUsage) {
+func (f *fixture) sumRecords() map[bucketmeta.BucketID]BucketUsage {
+	usages, err := tablet.View(f.t.Context(), f.leader, func(reader tablet.Reader) (map[bucketmeta.BucketID]BucketUsage, error) {
+		usages := map[bucketmeta.BucketID]BucketUsage{}
+		addUsage := func(bucket bucketmeta.BucketID, added BucketUsage) {
 			added.AddUsage(usages[bucket], 1)
 			usages[bucket] = added
 		}
@@ -46,7 +48,7 @@ func (f *fixture) sumRecords() map[BucketID]BucketUsage {
 		return usages, uploadTable.Scan(reader, table.Span{}, func(upload table.Row[Upload]) (bool, error) {
 			span := table.Span{Prefix: upload.Record.ID[:]}
 			return true, partTable.Scan(reader, span, func(part table.Row[Part]) (bool, error) {
-				addUsage(BucketID(upload.Key), BucketUsage{PartBytes: part.Record.Size, PartCount: 1})
+				addUsage(bucketmeta.BucketID(upload.Key), BucketUsage{PartBytes: part.Record.Size, PartCount: 1})
 				return true, nil
 			})
 		})
@@ -73,7 +75,7 @@ func (workload *usageWorkload) runOperation() {
 		workload.deleteVersions(key)
 	case operation == 6:
 		workload.epoch++
-		configuration := Configuration{Versioning: []Versioning{VersioningEnabled, VersioningSuspended}[random.IntN(2)]}
+		configuration := bucketmeta.Configuration{Versioning: []bucketmeta.Versioning{bucketmeta.VersioningEnabled, bucketmeta.VersioningSuspended}[random.IntN(2)]}
 		if workload.epoch > 3 {
 			request := MarkerRequest{Bucket: f.bucket, Action: ConfigureMarker, ConfigurationEpoch: workload.epoch}
 			request.Configuration = configuration
@@ -129,13 +131,13 @@ func TestRecountIncludesEarlierRecordsWhileWritesContinue(t *testing.T) {
 	// The bucket with the least ID has only a counter, as after a restore that has discarded its versions.
 	workload.requireUpdate(func(transaction *tablet.Transaction) error {
 		transaction.DeleteRange(bucketUsageTable.NewKey(nil), table.GetPrefixEnd(bucketUsageTable.NewKey(nil)))
-		addVersionUsage(transaction, BucketID{}, BucketUsage{LogicalBytes: 5, VersionCount: 1})
+		addVersionUsage(transaction, bucketmeta.BucketID{}, BucketUsage{LogicalBytes: 5, VersionCount: 1})
 		for index := range 3 * recountPageSize {
-			address := ObjectAddress{BucketID{0, 0, 0, byte(1 + index%3)}, fmt.Sprint(index)}
+			address := ObjectAddress{bucketmeta.BucketID{0, 0, 0, byte(1 + index%3)}, fmt.Sprint(index)}
 			objectTable.Put(transaction, address.getObjectKey(), Object{Size: int64(index)})
 		}
 		for index := range 2 * recountPageSize {
-			address := ContentAddress{ObjectAddress{BucketID{0xff}, "upload"}, ContentID{byte(index % 2)}}
+			address := ContentAddress{ObjectAddress{bucketmeta.BucketID{0xff}, "upload"}, ContentID{byte(index % 2)}}
 			uploadTable.Put(transaction, address.getUploadKey(), Upload{Key: address.Key, ID: address.Content})
 			partTable.Put(transaction, table.AppendInteger(address.Content[:], 1+index), Part{Size: 3})
 		}
@@ -200,10 +202,10 @@ func TestRecountIncludesAnUploadWhoseKeyHasMoved(t *testing.T) {
 	f.requireUpdate(func(transaction *tablet.Transaction) error {
 		deletePartUsage(transaction, f.bucket, upload.Content)
 		defer uploadTable.Delete(transaction, upload.getUploadKey())
-		return prepareExport(transaction, f.bucket, Region{Slots: AllSlots})
+		return prepareExport(transaction, f.bucket, keyspace.Region{Slots: keyspace.AllSlots})
 	})
 	require.NoError(t, RecountUsage(t.Context(), f.leader, func() error { return nil }))
-	require.Equal(t, map[BucketID]BucketUsage{f.bucket: {PartBytes: 100, PartCount: 1}}, f.readBucketUsage())
+	require.Equal(t, map[bucketmeta.BucketID]BucketUsage{f.bucket: {PartBytes: 100, PartCount: 1}}, f.readBucketUsage())
 }
 
 func TestRestoreVoidsARunningRecount(t *testing.T) {

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 
+	"restripe/internal/metadata/bucketmeta"
+	"restripe/internal/metadata/keyspace"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/table"
 )
@@ -37,11 +39,11 @@ func (position ContentPosition) Compare(other ContentPosition) int {
 
 // ContentSpan is the contents of a bucket from Start on whose keys are less than End, unless that is empty.
 type ContentSpan struct {
-	Bucket BucketID
+	Bucket bucketmeta.BucketID
 	Start  ContentPosition
 	End    string
 	// Slots is empty for AllSlots.
-	Slots SlotSet
+	Slots keyspace.SlotSet
 }
 
 // ScannedContent is a version or an unfinished upload.
@@ -60,9 +62,9 @@ type ScannedContent struct {
 func ScanContents(
 	reader tablet.Reader, span ContentSpan, visit func(ScannedContent) (more bool, err error),
 ) (next *ContentPosition, err error) {
-	request := ListRequest{Bucket: span.Bucket, Keys: KeyRange{span.Start.Key, span.End}, Slots: span.Slots}
+	request := ListRequest{Bucket: span.Bucket, Keys: keyspace.KeyRange{Start: span.Start.Key, End: span.End}, Slots: span.Slots}
 	visitSlots := func(content ScannedContent) (bool, error) {
-		if span.Slots != "" && !span.Slots.hasKey(content.Position.Key) {
+		if span.Slots != "" && !span.Slots.HasKey(content.Position.Key) {
 			return true, nil
 		}
 		return visit(content)
@@ -72,7 +74,7 @@ func ScanContents(
 		next, err = mergeContents(newContentStreams(reader, span), visitSlots)
 		return ListPage{IsTruncated: next != nil}, err
 	})
-	if errors.Is(err, ErrBucketClosed) || errors.Is(err, ErrNoSuchBucket) {
+	if errors.Is(err, ErrBucketClosed) || errors.Is(err, bucketmeta.ErrNoSuchBucket) {
 		return next, nil
 	}
 	return next, err
@@ -128,7 +130,7 @@ func newContentStream[Record any](
 	reader tablet.Reader, span ContentSpan, records table.Table[Record], start []byte,
 	newContent func(table.Row[Record]) ScannedContent,
 ) *contentStream {
-	_, end := KeyRange{End: span.End}.encodeBounds(span.Bucket)
+	_, end := encodeBounds(keyspace.KeyRange{End: span.End}, span.Bucket)
 	stream := &contentStream{}
 	stream.fillBuffer = func() error {
 		if len(stream.buffer) > 0 || start == nil {

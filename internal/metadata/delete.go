@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"restripe/internal/base/errkind"
+	"restripe/internal/metadata/bucketmeta"
 	"restripe/internal/tablet"
 )
 
@@ -52,7 +53,7 @@ const MaxDeleteTargetCount = tablet.MaxBatchBytes / (64 << 10)
 
 // DeleteRequest lists up to MaxDeleteTargetCount targets of one bucket.
 type DeleteRequest struct {
-	Bucket  BucketID
+	Bucket  bucketmeta.BucketID
 	Targets []DeleteTarget
 }
 
@@ -83,7 +84,7 @@ func deleteObjects(transaction *tablet.Transaction, request DeleteRequest) (Dele
 	if slices.ContainsFunc(request.Targets, func(target DeleteTarget) bool { return !bucket.ownsKey(target.Key) }) {
 		return DeleteResponse{}, errKeyMoved
 	}
-	addsMarker := bucket.Versioning != Unversioned && slices.ContainsFunc(request.Targets, func(target DeleteTarget) bool { return target.VersionID == "" })
+	addsMarker := bucket.Versioning != bucketmeta.Unversioned && slices.ContainsFunc(request.Targets, func(target DeleteTarget) bool { return target.VersionID == "" })
 	if err != nil && (addsMarker || !errors.Is(err, ErrBucketClosed)) {
 		return DeleteResponse{}, err
 	}
@@ -110,7 +111,7 @@ func deleteTargets(
 			}
 		}
 		id, err := versionsByKey[target.Key].deleteTarget(target, now, spaceErr)
-		if err != nil && !errors.Is(err, ErrLocked) && !errors.Is(err, ErrPreconditionFailed) && !errors.Is(err, spaceErr) {
+		if err != nil && !errors.Is(err, bucketmeta.ErrLocked) && !errors.Is(err, ErrPreconditionFailed) && !errors.Is(err, spaceErr) {
 			return nil, err
 		}
 		outcomes = append(outcomes, DeleteOutcome{Marker: id, Error: errkind.EncodeError(err)})
@@ -150,7 +151,7 @@ func (versions *keyVersions) deleteTarget(target DeleteTarget, now time.Time, sp
 func (versions *keyVersions) addDeleteMarker(now time.Time, spaceErr error) (VersionID, error) {
 	if spaceErr != nil {
 		null, err := versions.findVersion(NullVersion)
-		if err != nil || null == nil || versions.marker.Versioning == VersioningEnabled {
+		if err != nil || null == nil || versions.marker.Versioning == bucketmeta.VersioningEnabled {
 			return "", cmp.Or(err, spaceErr)
 		}
 	}

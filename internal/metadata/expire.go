@@ -8,6 +8,7 @@ import (
 
 	"restripe/internal/base/budget"
 	"restripe/internal/base/clock"
+	"restripe/internal/metadata/bucketmeta"
 	"restripe/internal/metadata/lifecycle"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/table"
@@ -52,13 +53,13 @@ func (cursor lifecycleCursor) resumePass(now time.Time) lifecycleCursor {
 // ApplyLifecycle finishes a pass over each bucket that has lifecycle rules and no pass on the current day of getTime.
 func ApplyLifecycle(ctx context.Context, leader *tablet.Leader, getTime func() time.Time) error {
 	var firstErr error
-	err := scanPages(ctx, leader, cursorTable, func(rows []table.Row[lifecycleCursor]) (bool, error) {
+	err := table.ScanPages(ctx, leader, cursorTable, func(rows []table.Row[lifecycleCursor]) (bool, error) {
 		for _, row := range rows {
 			if row.Record.resumePass(getTime()).Phase == finishedPhase {
 				continue
 			}
-			pass := &lifecyclePass{leader: leader, bucket: BucketID(row.Key), getTime: getTime}
-			if err := pass.finishPass(ctx); firstErr == nil && !errors.Is(err, ErrBucketClosed) && !errors.Is(err, ErrNoSuchBucket) {
+			pass := &lifecyclePass{leader: leader, bucket: bucketmeta.BucketID(row.Key), getTime: getTime}
+			if err := pass.finishPass(ctx); firstErr == nil && !errors.Is(err, ErrBucketClosed) && !errors.Is(err, bucketmeta.ErrNoSuchBucket) {
 				firstErr = err
 			}
 		}
@@ -72,7 +73,7 @@ func ApplyLifecycle(ctx context.Context, leader *tablet.Leader, getTime func() t
 // The snapshots need no confirmation, because only transactions have an effect.
 type lifecyclePass struct {
 	leader  *tablet.Leader
-	bucket  BucketID
+	bucket  bucketmeta.BucketID
 	getTime func() time.Time
 
 	// loadState sets the remaining fields. A transaction that removes records reads now again.
@@ -171,10 +172,10 @@ func expirePage[Record any](
 	}
 	next := lifecycleCursor{Day: pass.cursor.Day, Phase: pass.cursor.Phase + 1, NeedsNextPass: pass.cursor.NeedsNextPass}
 	candidates, err := tablet.ViewUnconfirmed(pass.leader, func(reader tablet.Reader) ([]table.Row[Record], error) {
-		rows, err := records.List(reader, table.Span{Prefix: pass.bucket[:], Start: pass.cursor.Start}, collectionBatchSize)
+		rows, err := records.List(reader, table.Span{Prefix: pass.bucket[:], Start: pass.cursor.Start}, table.PageSize)
 		if err != nil {
 			return nil, err
-		} else if len(rows) == collectionBatchSize {
+		} else if len(rows) == table.PageSize {
 			next.Phase, next.Start = pass.cursor.Phase, slices.Concat(rows[len(rows)-1].Key, []byte{0})
 		}
 		return selectDue(reader, rows)

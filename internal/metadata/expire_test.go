@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/base/clock"
+	"restripe/internal/metadata/bucketmeta"
 	"restripe/internal/metadata/lifecycle"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/table"
@@ -39,7 +41,7 @@ func TestLifecycleExpiresVersionsInStages(t *testing.T) {
 	configuration := lockedConfiguration
 	configuration.Lifecycle = lifecycle.Rules{expireAfterOneDay, removeAfterOneDay, abortUploads}
 	f.configureBucket(configuration)
-	f.requireVersion("locked", Object{ModifiedAt: time.Now(), Attributes: Attributes{Retention: Retention{Governance, time.Now().AddDate(0, 0, 20)}}})
+	f.requireVersion("locked", Object{ModifiedAt: time.Now(), Attributes: Attributes{Retention: bucketmeta.Retention{Mode: bucketmeta.Governance, RetainUntil: time.Now().AddDate(0, 0, 20)}}})
 	f.requireVersion("plain", Object{ModifiedAt: time.Now()})
 	f.requireVersion("plain", Object{ModifiedAt: time.Now()})
 	upload := f.createUpload("upload")
@@ -59,16 +61,16 @@ func TestLifecycleKeepsNewerNoncurrentVersions(t *testing.T) {
 	f := newFixture(t)
 	rule := removeAfterOneDay
 	rule.NoncurrentVersionExpiration = &lifecycle.NoncurrentExpiration{NoncurrentDays: 1, NewerNoncurrentVersions: new(2)}
-	f.configureBucket(Configuration{Versioning: VersioningEnabled, Lifecycle: lifecycle.Rules{rule}})
+	f.configureBucket(bucketmeta.Configuration{Versioning: bucketmeta.VersioningEnabled, Lifecycle: lifecycle.Rules{rule}})
 	for _, key := range []string{"deleted", "live"} {
-		for range collectionBatchSize + 10 {
+		for range table.PageSize + 10 {
 			f.requireVersion(key, Object{})
 		}
 	}
 	f.deleteKeys("deleted")
 	versions := f.listAllVersions()
 	f.applyLifecycle(3)
-	require.Equal(t, append(versions[:3:3], versions[collectionBatchSize+11:][:3]...), f.listAllVersions())
+	require.Equal(t, append(versions[:3:3], versions[table.PageSize+11:][:3]...), f.listAllVersions())
 }
 
 // expirePageDuring runs the first page of a pass, and calls race between its snapshot and its transaction.
@@ -89,15 +91,15 @@ func (f *fixture) expirePageDuring(phase lifecyclePhase, records table.Table[Obj
 
 func TestLifecycleSparesWhatChangedAfterItsSnapshot(t *testing.T) {
 	f := newFixture(t)
-	f.configureBucket(Configuration{Lifecycle: lifecycle.Rules{expireAfterOneDay}})
+	f.configureBucket(bucketmeta.Configuration{Lifecycle: lifecycle.Rules{expireAfterOneDay}})
 	f.requireVersion("expired", Object{ModifiedAt: time.Now()})
 	f.requireVersion("replaced", Object{ModifiedAt: time.Now()})
 	f.expirePageDuring(objectPhase, objectTable, func() { f.requireVersion("replaced", Object{ModifiedAt: time.Now()}) })
 	require.Len(t, f.listAllVersions(), 1)
-	f.expirePageDuring(objectPhase, objectTable, func() { f.configureBucket(Configuration{}) })
+	f.expirePageDuring(objectPhase, objectTable, func() { f.configureBucket(bucketmeta.Configuration{}) })
 	require.Equal(t, []string{"replaced"}, f.applyLifecycle(3))
 
-	f.configureBucket(Configuration{Versioning: VersioningEnabled, Lifecycle: lifecycle.Rules{removeAfterOneDay}})
+	f.configureBucket(bucketmeta.Configuration{Versioning: bucketmeta.VersioningEnabled, Lifecycle: lifecycle.Rules{removeAfterOneDay}})
 	newer := f.requireVersion("replaced", Object{})
 	f.expirePageDuring(historyPhase, historyTable, func() { f.deleteTargets(DeleteTarget{Key: "replaced", VersionID: newer}) })
 	require.Len(t, f.listAllVersions(), 1, "the noncurrent version has become current")
@@ -105,8 +107,8 @@ func TestLifecycleSparesWhatChangedAfterItsSnapshot(t *testing.T) {
 
 func TestLifecycleResumesAtItsCursor(t *testing.T) {
 	f := newFixture(t)
-	f.configureBucket(Configuration{Lifecycle: lifecycle.Rules{expireAfterOneDay}})
-	for index := range collectionBatchSize + 10 {
+	f.configureBucket(bucketmeta.Configuration{Lifecycle: lifecycle.Rules{expireAfterOneDay}})
+	for index := range table.PageSize + 10 {
 		f.requireVersion(fmt.Sprintf("key%03d", index), Object{ModifiedAt: time.Now()})
 	}
 	f.expirePageDuring(objectPhase, objectTable, nil)
@@ -115,4 +117,73 @@ func TestLifecycleResumesAtItsCursor(t *testing.T) {
 	require.Equal(t, []string{"before"}, f.applyLifecycle(3))
 	require.Empty(t, f.applyLifecycle(5))
 	f.requireNoLeak()
+}
+
+func TestLifecycleStoresNoTimeOfASuspendedClock(t *testing.T) {
+	f := newFixture(t)
+	expireNow := lifecycle.Rule{ID: "current", Status: lifecycle.Enabled, Expiration: &lifecycle.Expiration{Date: new(time.Unix(0, 0).UTC())}}
+	f.configureBucket(bucketmeta.Configuration{Versioning: bucketmeta.VersioningEnabled, Lifecycle: lifecycle.Rules{expireNow, removeAfterOneDay}})
+	f.requireVersion("key", Object{})
+	startedAt, shared, callCount := time.Now(), f.leader.GetClock(), 0
+	getTime := func() time.Time {
+		// The second call is that of the first page.
+		if callCount++; callCount == 2 {
+			stale := clock.ReadWallClock()
+			stale.WallTime = stale.WallTime.AddDate(0, 0, -5)
+			require.True(t, shared.ApplyMedian([]clock.Reading{stale}, 1, true))
+		}
+		return shared.GetTime()
+	}
+	require.NoError(t, ApplyLifecycle(t.Context(), f.leader, getTime))
+
+	versions, err := runView(f, func(reader tablet.Reader, span table.Span) ([]table.Row[Object], error) {
+		return historyTable.List(reader, span, table.PageSize)
+	}, table.Span{})
+	require.NoError(t, err)
+	require.Len(t, versions, 2)
+	require.True(t, versions[0].Record.IsDeleteMarker)
+	require.WithinRange(t, versions[0].Record.ModifiedAt, startedAt.Add(-clock.MaxSkew), time.Now().Add(clock.MaxSkew))
+	require.WithinRange(t, versions[1].Record.NoncurrentAt, startedAt.Add(-clock.MaxSkew), time.Now().Add(clock.MaxSkew))
+}
+
+func TestLifecycleRulesAreReadOncePerEpoch(t *testing.T) {
+	f := newFixture(t)
+	for _, bucket := range []bucketmeta.BucketID{f.bucket, bucketmeta.BucketID(NewContentID())} {
+		f.bucket = bucket
+		require.NoError(t, f.updateMarker(CreateMarker, 0))
+		f.requireVersion("key", Object{ModifiedAt: time.Now()})
+		for epoch := range 2 {
+			rule := expireAfterOneDay
+			rule.ID = fmt.Sprint(bucket, epoch)
+			f.configureBucket(bucketmeta.Configuration{Lifecycle: lifecycle.Rules{rule}})
+			for _, expectedCount := range []int{1, 0} {
+				response, readCounts := countReads(f, getObject, GetRequest{ObjectAddress: ObjectAddress{bucket, "key"}})
+				require.Equal(t, rule.ID, response.Object.Expiry.RuleID)
+				require.Equal(t, expectedCount, readCounts[byte(lifecycleTable)])
+			}
+		}
+	}
+}
+
+func TestRuleCacheEvictsByBytes(t *testing.T) {
+	cache := newRuleCache(100)
+	for _, epoch := range []uint64{1, 2, 3, 3} {
+		cache.addEntry(ruleSetID{configurationEpoch: epoch}, ruleSet{encodedBytes: 40})
+	}
+	require.Equal(t, []ruleSetID{{configurationEpoch: 2}, {configurationEpoch: 3}}, cache.entries.Keys())
+	cache.addEntry(ruleSetID{}, ruleSet{encodedBytes: 101})
+	require.Empty(t, cache.entries.Keys())
+	require.Zero(t, cache.usedBytes)
+}
+
+func TestLifecyclePassWithoutDueRecordsCommitsOnce(t *testing.T) {
+	f := newFixture(t)
+	f.configureBucket(bucketmeta.Configuration{Lifecycle: lifecycle.Rules{expireAfterOneDay}})
+	for index := range table.PageSize + 1 {
+		f.requireVersion(fmt.Sprint("key", index), Object{ModifiedAt: time.Now().AddDate(0, 0, 5)})
+	}
+	now := time.Now()
+	runPass := func() { require.NoError(t, ApplyLifecycle(t.Context(), f.leader, func() time.Time { return now })) }
+	require.Equal(t, 1, f.countCommits(runPass))
+	require.Zero(t, f.countCommits(runPass))
 }

@@ -9,6 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/metadata/bucketmeta"
+	"restripe/internal/metadata/metadatatest"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/shard"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/tablettest"
@@ -21,14 +24,14 @@ const reservedBlockCount = 1 << 30
 type fixture struct {
 	t         *testing.T
 	leader    *tablet.Leader
-	bucket    BucketID
+	bucket    bucketmeta.BucketID
 	volume    shard.VolumeID
 	nextBlock int64
 }
 
 func newFixture(t *testing.T) *fixture {
 	t.Parallel()
-	f := &fixture{t: t, leader: tablettest.StartLeader(t), bucket: BucketID(NewContentID())}
+	f := &fixture{t: t, leader: tablettest.StartLeader(t), bucket: bucketmeta.BucketID(NewContentID())}
 	require.NoError(t, f.updateMarker(CreateMarker, 0))
 	f.openVolume()
 	return f
@@ -50,29 +53,11 @@ func runView[Request, Response any](f *fixture, read func(tablet.Reader, Request
 	return tablet.View(f.t.Context(), f.leader, func(reader tablet.Reader) (Response, error) { return read(reader, request) })
 }
 
-// countingReader counts the records that are read, by table prefix.
-type countingReader struct {
-	tablet.Reader
-	readCounts map[byte]int
-}
-
-func (reader countingReader) Get(key []byte) ([]byte, uint64, error) {
-	reader.readCounts[key[0]]++
-	return reader.Reader.Get(key)
-}
-
-func (reader countingReader) Scan(start, end []byte, visit func(key, value []byte, version uint64) (bool, error)) error {
-	return reader.Reader.Scan(start, end, func(key, value []byte, version uint64) (bool, error) {
-		reader.readCounts[key[0]]++
-		return visit(key, value, version)
-	})
-}
-
-// countReads is runView with a countingReader. It requires that read succeeds.
+// countReads is runView with a metadatatest.CountingReader. It requires that read succeeds.
 func countReads[Request, Response any](f *fixture, read func(tablet.Reader, Request) (Response, error), request Request) (Response, map[byte]int) {
 	readCounts := map[byte]int{}
 	response, err := runView(f, func(reader tablet.Reader, request Request) (Response, error) {
-		return read(countingReader{reader, readCounts}, request)
+		return read(metadatatest.CountingReader{Reader: reader, ReadCounts: readCounts}, request)
 	}, request)
 	require.NoError(f.t, err)
 	return response, readCounts
@@ -80,33 +65,33 @@ func countReads[Request, Response any](f *fixture, read func(tablet.Reader, Requ
 
 func (f *fixture) requireUpdate(update func(*tablet.Transaction) error) {
 	f.t.Helper()
-	require.NoError(f.t, UpdateLocally(f.t.Context(), f.leader, "", update))
+	require.NoError(f.t, tablet.UpdateLocally(f.t.Context(), f.leader, "", update))
 }
 
 func (f *fixture) updateMarker(action MarkerAction, epoch uint64) error {
 	return applyUpdate(f, updateMarker, MarkerRequest{Bucket: f.bucket, Action: action, DeletionEpoch: epoch})
 }
 
-func (f *fixture) openVolume() { f.volume = f.createVolume(GeneralVolume) }
+func (f *fixture) openVolume() { f.volume = f.createVolume(volumemeta.GeneralVolume) }
 
-func (f *fixture) createVolume(kind VolumeKind) shard.VolumeID {
-	volume := Volume{Code: NewDefaultSettings().Code, Kind: kind}
+func (f *fixture) createVolume(kind volumemeta.VolumeKind) shard.VolumeID {
+	volume := volumemeta.Volume{Code: NewDefaultSettings().Code, Kind: kind}
 	f.requireUpdate(func(transaction *tablet.Transaction) error {
-		allocation, err := CreateVolume(transaction, 1, 0, &volume, math.MaxInt32)
-		ReserveBlocks(transaction, volume.ID, allocation, reservedBlockCount)
+		allocation, err := volumemeta.CreateVolume(transaction, 1, 0, &volume, math.MaxInt32)
+		volumemeta.ReserveBlocks(transaction, volume.ID, allocation, reservedBlockCount)
 		return err
 	})
 	return volume.ID
 }
 
-func (f *fixture) getVolumeState() VolumeState {
-	state, err := runView(f, ReadVolumeState, f.volume)
+func (f *fixture) getVolumeState() volumemeta.VolumeState {
+	state, err := runView(f, volumemeta.ReadVolumeState, f.volume)
 	require.NoError(f.t, err)
 	return state
 }
 
-func (f *fixture) swapVolume(current VersionedVolume, next *Volume) error {
-	return UpdateLocally(f.t.Context(), f.leader, "", func(transaction *tablet.Transaction) error { return SwapVolume(transaction, current, next) })
+func (f *fixture) swapVolume(current volumemeta.VersionedVolume, next *volumemeta.Volume) error {
+	return tablet.UpdateLocally(f.t.Context(), f.leader, "", func(transaction *tablet.Transaction) error { return volumemeta.SwapVolume(transaction, current, next) })
 }
 
 func (f *fixture) sealVolume() {
@@ -122,7 +107,7 @@ func (f *fixture) newAddress(key string) ContentAddress {
 
 // addRow returns request with the body's next row, of length bytes.
 func (f *fixture) addRow(request BodyRequest, length int64) BodyRequest {
-	request.Extent, request.EndOffset = &Extent{Volume: f.volume, Block: f.nextBlock, Length: length}, request.EndOffset+length
+	request.Extent, request.EndOffset = &shard.Extent{Volume: f.volume, Block: f.nextBlock, Length: length}, request.EndOffset+length
 	f.nextBlock += shard.GetRowShape(length, NewDefaultSettings().Code.DataSlots).ChunkBlocks
 	return request
 }
@@ -221,8 +206,8 @@ func (f *fixture) requireNoLeak() {
 	f.t.Helper()
 	f.collectGarbage(time.Time{})
 	state := f.getVolumeState()
-	require.Equal(f.t, Usage{BlocksByUsedSlots: map[int]int64{}}, state.Usage)
+	require.Equal(f.t, volumemeta.Usage{BlocksByUsedSlots: map[int]int64{}}, state.Usage)
 	require.NoError(f.t, f.swapVolume(state.VersionedVolume, nil))
 	require.NoError(f.t, f.updateMarker(RemoveMarker, 0))
-	require.Equal(f.t, map[string]int{string(rune(sequenceTable)): 1}, f.countRecords())
+	require.Equal(f.t, map[string]int{string(rune(volumemeta.SequenceTable)): 1}, f.countRecords())
 }

@@ -108,7 +108,7 @@ func (pending *pendingContent) discardAssembly(transaction *tablet.Transaction, 
 	return segmentTable.DeletePrefix(transaction, content[:])
 }
 
-func (isGone GoneExtentCheck) prepareCompletion(
+func (isGone UnreadableExtentCheck) prepareCompletion(
 	transaction *tablet.Transaction, request PreparationRequest,
 ) (Object, error) {
 	pending, err := requirePendingUpload(transaction, request.ContentAddress)
@@ -239,7 +239,7 @@ func repeatForeignCompletion(reader tablet.Reader, request CompleteUploadRequest
 	return receipt.repeatCompletion(reader, request)
 }
 
-func (isGone GoneExtentCheck) listForeignParts(reader tablet.Reader, request ListPartsRequest) (PartPage, error) {
+func (isGone UnreadableExtentCheck) listForeignParts(reader tablet.Reader, request ListPartsRequest) (PartPage, error) {
 	if _, err := requirePendingUpload(reader, request.ContentAddress); err != nil {
 		return PartPage{}, err
 	}

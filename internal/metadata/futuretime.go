@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"restripe/internal/base/clock"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/table"
 )
@@ -19,11 +20,11 @@ const correctedLeaseDuration = LeaseDuration / 2
 func CorrectFutureTimes(ctx context.Context, leader *tablet.Leader) error {
 	isFutureExpiry := func(expiresAt, now time.Time) bool { return expiresAt.Sub(now) > LeaseDuration+clock.MaxSkew }
 	start := table.AppendInteger(nil, max(0, leader.GetClock().GetTime().UnixNano()))
-	garbageErr := correctRecords(ctx, leader, garbageTable, start, func(row table.Row[Empty], now time.Time) bool {
-		return getEnqueueTime(row.Key).Sub(now) > clock.MaxSkew
+	garbageErr := correctRecords(ctx, leader, volumemeta.GarbageTable, start, func(row table.Row[Empty], now time.Time) bool {
+		return volumemeta.GetEnqueueTime(row.Key).Sub(now) > clock.MaxSkew
 	}, func(transaction *tablet.Transaction, row table.Row[Empty]) {
-		garbageTable.Delete(transaction, row.Key)
-		enqueueGarbage(transaction, getGarbagePrefix(row.Key))
+		volumemeta.GarbageTable.Delete(transaction, row.Key)
+		volumemeta.EnqueueGarbage(transaction, volumemeta.GetGarbagePrefix(row.Key))
 	})
 	pinErr := correctRecords(ctx, leader, pinTable, nil, func(row table.Row[pinSet], now time.Time) bool {
 		return len(row.Record.selectUnexpired(now.Add(LeaseDuration+clock.MaxSkew))) > 0
@@ -42,37 +43,7 @@ func CorrectFutureTimes(ctx context.Context, leader *tablet.Leader) error {
 		row.Record.ExpiresAt = transaction.GetTime().Add(correctedLeaseDuration)
 		bodyLeaseTable.Put(transaction, row.Key, row.Record)
 	})
-	return errors.Join(garbageErr, pinErr, bodyErr, correctQueuedRows(ctx, leader, DirtyRow), correctQueuedRows(ctx, leader, PartialRow))
-}
-
-// correctQueuedRows tolerates no skew, because a collection rewrites only the rows that were queued before it.
-func correctQueuedRows(ctx context.Context, leader *tablet.Leader, reason RewriteReason) error {
-	start := table.AppendInteger([]byte{byte(reason)}, max(0, leader.GetClock().GetTime().UnixNano()))
-	return scanPagesFrom(ctx, leader, rewriteTable, start, func(entries []table.Row[Empty]) (bool, error) {
-		for _, entry := range entries {
-			if entry.Key[0] != byte(reason) {
-				return false, nil
-			}
-			rowKey := entry.Key[1+timeKeySize:]
-			err := UpdateLocally(ctx, leader, "", func(transaction *tablet.Transaction) error {
-				previous, _, err := movedRowTable.Get(transaction, rowKey)
-				next := previous
-				for _, since := range []*time.Time{&next.DirtySince, &next.PartialSince} {
-					if since.After(transaction.GetTime()) {
-						*since = transaction.GetTime()
-					}
-				}
-				if next != previous {
-					storeMovedRow(transaction, Extent{Volume: parseVolumeKey(rowKey), Block: table.GetFinalInteger(rowKey)}, previous, next)
-				}
-				return err
-			})
-			if err != nil {
-				return false, err
-			}
-		}
-		return true, nil
-	})
+	return errors.Join(garbageErr, pinErr, bodyErr, volumemeta.CorrectQueuedRows(ctx, leader, volumemeta.DirtyRow), volumemeta.CorrectQueuedRows(ctx, leader, volumemeta.PartialRow))
 }
 
 // correctRecords passes each record from start on to correct, if isFuture holds at a confirmed time and the record is unchanged.
@@ -80,12 +51,12 @@ func correctRecords[Record any](
 	ctx context.Context, leader *tablet.Leader, records table.Table[Record], start []byte,
 	isFuture func(row table.Row[Record], now time.Time) bool, correct func(*tablet.Transaction, table.Row[Record]),
 ) error {
-	return scanPagesFrom(ctx, leader, records, start, func(rows []table.Row[Record]) (bool, error) {
+	return table.ScanPagesFrom(ctx, leader, records, start, func(rows []table.Row[Record]) (bool, error) {
 		for _, row := range rows {
 			if !isFuture(row, leader.GetClock().GetTime()) {
 				continue
 			}
-			err := UpdateLocally(ctx, leader, "", func(transaction *tablet.Transaction) error {
+			err := tablet.UpdateLocally(ctx, leader, "", func(transaction *tablet.Transaction) error {
 				version, err := records.GetVersion(transaction, row.Key)
 				if err == nil && version == row.Version && isFuture(row, transaction.GetTime()) {
 					correct(transaction, row)

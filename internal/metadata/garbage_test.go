@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/base/errkind"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/table"
 )
@@ -21,7 +22,7 @@ func (f *fixture) updatePin(address ContentAddress, pin uint64, isRelease bool) 
 // collectOneBatch runs only the first transaction of a collection pass.
 func (f *fixture) collectOneBatch() {
 	f.requireUpdate(func(transaction *tablet.Transaction) error {
-		entries, err := garbageTable.List(transaction, table.Span{}, math.MaxInt)
+		entries, err := volumemeta.GarbageTable.List(transaction, table.Span{}, math.MaxInt)
 		if err == nil {
 			_, err = collectEntries(transaction, entries, time.Time{}, map[ContentID]bool{})
 		}
@@ -82,15 +83,15 @@ func TestPartlyCollectedContentCannotBePinned(t *testing.T) {
 
 func TestPinnedPageDoesNotBlockLaterGarbage(t *testing.T) {
 	f := newFixture(t)
-	for index := range collectionBatchSize + 10 {
+	for index := range table.PageSize + 10 {
 		key := fmt.Sprint(index)
-		if address := f.putObject(key, 1); index < collectionBatchSize {
+		if address := f.putObject(key, 1); index < table.PageSize {
 			require.NoError(t, f.updatePin(address, 1, false))
 		}
 		f.deleteKeys(key)
 	}
 	f.collectGarbage(time.Time{})
-	f.requireLiveBytes(collectionBatchSize)
+	f.requireLiveBytes(table.PageSize)
 	f.collectGarbage(getFutureTime())
 	f.requireNoLeak()
 }
@@ -123,4 +124,95 @@ func TestExpiredPinsOfLiveContentAreDeleted(t *testing.T) {
 	require.NoError(t, ExpirePins(t.Context(), f.leader, getFutureTime()))
 	require.Zero(t, f.countRecords()[string(rune(pinTable))])
 	f.requireLiveBytes(100)
+}
+
+func TestTimesOfAClockThatWasAheadKeepNoGarbage(t *testing.T) {
+	f := newFixture(t)
+	pinned := f.putObject("pinned", 100)
+	f.putObject("unpinned", 7)
+	f.deleteKeys("pinned", "unpinned")
+	body, wrongTime := f.writeBody(f.newAddress("unfinished"), BodyID{}, 20, 1), time.Now().AddDate(1, 0, 0)
+	f.requireUpdate(func(transaction *tablet.Transaction) error {
+		entries, err := volumemeta.GarbageTable.List(transaction, table.Span{}, table.PageSize)
+		for _, entry := range entries {
+			volumemeta.GarbageTable.Delete(transaction, entry.Key)
+			volumemeta.GarbageTable.Put(transaction, volumemeta.NewGarbageKey(wrongTime, entry.Key[volumemeta.TimeKeySize:]), Empty{})
+		}
+		storePins(transaction, pinned.Content[:], pinSet{1: wrongTime})
+		bodyLeaseTable.Put(transaction, body.getBodyKey(), bodyLease{ExpiresAt: wrongTime})
+		return err
+	})
+	require.NoError(t, CorrectFutureTimes(t.Context(), f.leader))
+
+	collectAfter := func(delay time.Duration) {
+		cutoffs := Cutoffs{Garbage: time.Now().Add(delay), Lease: time.Now().Add(delay)}
+		f.expireUploads(cutoffs)
+		_, err := CollectGarbage(t.Context(), f.leader, cutoffs)
+		require.NoError(t, err)
+	}
+	collectAfter(-time.Hour)
+	f.requireLiveBytes(127)
+	collectAfter(time.Second)
+	f.requireLiveBytes(120)
+	collectAfter(LeaseDuration)
+	f.requireLiveBytes(0)
+}
+
+func TestTimesOfAClockThatWasAheadPostponeNoRewrite(t *testing.T) {
+	f := newMoveFixture(t)
+	f.putObject("deleted", 1000)
+	f.putObject("kept", 1000)
+	move := f.planMove(f.listMembers(f.volume)...)
+	f.requireMove(move, 2)
+	f.deleteKeys("deleted")
+	f.collectGarbage(time.Time{})
+	extent, wrongTime := move.Members[0].NewExtent, time.Now().AddDate(1, 0, 0)
+	f.requireUpdate(func(transaction *tablet.Transaction) error {
+		previous, _, err := volumemeta.MovedRowTable.Get(transaction, volumemeta.GetRowKey(extent))
+		next := previous
+		next.DirtySince, next.PartialSince = wrongTime, wrongTime
+		volumemeta.StoreMovedRow(transaction, extent, previous, next)
+		return err
+	})
+	require.NoError(t, CorrectFutureTimes(t.Context(), f.leader))
+
+	for _, reason := range []volumemeta.RewriteReason{volumemeta.DirtyRow, volumemeta.SparseRow, volumemeta.PartialRow} {
+		require.Equal(t, []int64{extent.Block}, f.listRewritableBlocks(reason))
+		f.requireUpdate(func(transaction *tablet.Transaction) error {
+			return volumemeta.ScanRewritableRows(transaction, reason, func(row volumemeta.RewritableRow) (bool, error) {
+				require.False(t, row.Since.After(f.leader.GetClock().GetTime()), "queue %d has the row from %s on", reason, row.Since)
+				return true, nil
+			})
+		})
+	}
+}
+
+func TestRequestSelectsGarbageByItsIndex(t *testing.T) {
+	f := newFixture(t)
+	enqueueAt := func(key string, byteCount int64, skew time.Duration) (index uint64) {
+		content := f.putObject(key, byteCount).Content
+		garbageKey := volumemeta.NewGarbageKey(time.Now().Add(skew), content[:])
+		f.requireUpdate(func(transaction *tablet.Transaction) error {
+			volumemeta.GarbageTable.Put(transaction, garbageKey, Empty{})
+			return nil
+		})
+		f.requireUpdate(func(transaction *tablet.Transaction) (err error) {
+			index, err = volumemeta.GarbageTable.GetVersion(transaction, garbageKey)
+			return err
+		})
+		return index
+	}
+	// CorrectFutureTimes tolerates this skew.
+	requestIndex := enqueueAt("earlier", 100, 4*time.Second) + 1
+	enqueueAt("later", 7, -4*time.Second)
+	hasGarbage := func() bool {
+		isFound, err := HasGarbageWithoutReader(t.Context(), f.leader, requestIndex, time.Now())
+		require.NoError(t, err)
+		return isFound
+	}
+	require.True(t, hasGarbage())
+	_, err := CollectGarbage(t.Context(), f.leader, Cutoffs{Index: requestIndex})
+	require.NoError(t, err)
+	require.False(t, hasGarbage())
+	f.requireLiveBytes(7)
 }

@@ -5,18 +5,22 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/knownbug"
+	"restripe/internal/metadata/bucketmeta"
 	"restripe/internal/tablet"
 )
 
-func (f *fixture) applyMarkerAction(action MarkerAction, epoch uint64, configuration Configuration) {
+func (f *fixture) applyMarkerAction(action MarkerAction, epoch uint64, configuration bucketmeta.Configuration) {
 	request := MarkerRequest{Bucket: f.bucket, Action: action, Name: "bucket", Configuration: configuration, ConfigurationEpoch: epoch}
 	require.NoError(f.t, applyUpdate(f, updateMarker, request))
 }
 
-func (f *fixture) configureBucket(configuration Configuration) {
+func (f *fixture) configureBucket(configuration bucketmeta.Configuration) {
 	current, err := runView(f, getOpenMarker, f.bucket)
 	require.NoError(f.t, err)
 	f.applyMarkerAction(ConfigureMarker, current.ConfigurationEpoch+1, configuration)
@@ -81,7 +85,7 @@ func (model versionModel) listEntries() (versions, objects []ListEntry) {
 }
 
 // deleteRandomTargets sends one batch, which often names a key or a version several times.
-func (f *fixture) deleteRandomTargets(random *rand.Rand, model versionModel, key string, versioning Versioning) {
+func (f *fixture) deleteRandomTargets(random *rand.Rand, model versionModel, key string, versioning bucketmeta.Versioning) {
 	targets := make([]DeleteTarget, 1+random.IntN(3))
 	for index := range targets {
 		ids := []VersionID{"", "", NullVersion, formatVersionID(1, 1)}
@@ -96,10 +100,10 @@ func (f *fixture) deleteRandomTargets(random *rand.Rand, model versionModel, key
 		case id != "":
 			require.Equal(f.t, slices.Contains(model[key], ListedVersion{ID: id, IsDeleteMarker: true}), outcome.Marker == id)
 			model.removeVersion(key, id)
-		case versioning == Unversioned:
+		case versioning == bucketmeta.Unversioned:
 			model.removeVersion(key, NullVersion)
 		default:
-			require.Equal(f.t, versioning == VersioningSuspended, outcome.Marker == NullVersion)
+			require.Equal(f.t, versioning == bucketmeta.VersioningSuspended, outcome.Marker == NullVersion)
 			model.addVersion(key, ListedVersion{ID: outcome.Marker, IsDeleteMarker: true})
 		}
 	}
@@ -129,15 +133,15 @@ func TestVersionsEqualModel(t *testing.T) {
 	f := newFixture(t)
 	f.addAdjacentBuckets()
 	random, keys, model := rand.New(rand.NewPCG(1, 2)), generateKeys(3, 16), versionModel{}
-	for _, versioning := range []Versioning{Unversioned, VersioningEnabled, VersioningSuspended, VersioningEnabled, VersioningSuspended, VersioningEnabled} {
-		f.configureBucket(Configuration{Versioning: versioning})
+	for _, versioning := range []bucketmeta.Versioning{bucketmeta.Unversioned, bucketmeta.VersioningEnabled, bucketmeta.VersioningSuspended, bucketmeta.VersioningEnabled, bucketmeta.VersioningSuspended, bucketmeta.VersioningEnabled} {
+		f.configureBucket(bucketmeta.Configuration{Versioning: versioning})
 		for range 80 {
 			key := keys[random.IntN(len(keys))]
 			if random.IntN(2) == 0 {
 				f.deleteRandomTargets(random, model, key, versioning)
 			} else {
 				id := f.requireVersion(key, Object{})
-				require.Equal(t, versioning != VersioningEnabled, id == NullVersion)
+				require.Equal(t, versioning != bucketmeta.VersioningEnabled, id == NullVersion)
 				model.addVersion(key, ListedVersion{ID: id})
 			}
 			f.requireReadsEqualModel(key, model[key])
@@ -160,7 +164,7 @@ func TestVersionsEqualModel(t *testing.T) {
 func TestListingContinuesAfterDeletedVersions(t *testing.T) {
 	f := newFixture(t)
 	expected := []VersionID{f.requireVersion("key", Object{})}
-	f.configureBucket(Configuration{Versioning: VersioningEnabled})
+	f.configureBucket(bucketmeta.Configuration{Versioning: bucketmeta.VersioningEnabled})
 	expected = slices.Insert(expected, 0, f.requireVersion("key", Object{}))
 	for _, outcome := range f.deleteTargets(slices.Repeat([]DeleteTarget{{Key: "key"}}, 1100)...) {
 		expected = slices.Insert(expected, 0, outcome.Marker)
@@ -189,7 +193,7 @@ func TestListingContinuesAfterDeletedVersions(t *testing.T) {
 func TestListingAfterDeletedNullVersionRepeatsNothing(t *testing.T) {
 	f := newFixture(t)
 	f.requireVersion("key", Object{})
-	f.configureBucket(Configuration{Versioning: VersioningEnabled})
+	f.configureBucket(bucketmeta.Configuration{Versioning: bucketmeta.VersioningEnabled})
 	f.requireVersion("key", Object{})
 	requireEmptyPage := func(after VersionID) {
 		page, err := runView(f, listVersions, ListRequest{Bucket: f.bucket, ListQuery: ListQuery{After: "key", AfterVersion: after, Limit: 10}})
@@ -204,11 +208,11 @@ func TestListingAfterDeletedNullVersionRepeatsNothing(t *testing.T) {
 
 func TestDeleteMarkerKeepsBucketOpen(t *testing.T) {
 	f := newFixture(t)
-	f.configureBucket(Configuration{Versioning: VersioningEnabled})
+	f.configureBucket(bucketmeta.Configuration{Versioning: bucketmeta.VersioningEnabled})
 	f.deleteKeys("key")
 	require.ErrorIs(t, f.updateMarker(CloseMarker, 1), ErrBucketNotEmpty)
 	f.requireUpdate(func(transaction *tablet.Transaction) error {
-		return removeEmptyMarkers(transaction, []BucketID{f.bucket})
+		return removeEmptyMarkers(transaction, []bucketmeta.BucketID{f.bucket})
 	})
 	f.deleteAllVersions()
 	require.NoError(t, f.updateMarker(CloseMarker, 2))
@@ -219,17 +223,17 @@ func TestDeleteMarkerKeepsBucketOpen(t *testing.T) {
 
 func TestLateConfigurationMessagesHaveNoEffect(t *testing.T) {
 	f := newFixture(t)
-	enabled, suspended := Configuration{Versioning: VersioningEnabled}, Configuration{Versioning: VersioningSuspended}
+	enabled, suspended := bucketmeta.Configuration{Versioning: bucketmeta.VersioningEnabled}, bucketmeta.Configuration{Versioning: bucketmeta.VersioningSuspended}
 	f.applyMarkerAction(ConfigureMarker, 1, suspended)
 	f.applyMarkerAction(FreezeMarker, 2, enabled)
 	f.applyMarkerAction(ConfigureMarker, 1, suspended)
 	_, err := f.putVersion("key", Object{})
-	require.ErrorIs(t, err, ErrBucketFrozen)
-	require.ErrorIs(t, applyUpdate(f, deleteObjects, DeleteRequest{f.bucket, []DeleteTarget{{Key: "key"}}}), ErrBucketFrozen)
+	require.ErrorIs(t, err, bucketmeta.ErrBucketFrozen)
+	require.ErrorIs(t, applyUpdate(f, deleteObjects, DeleteRequest{f.bucket, []DeleteTarget{{Key: "key"}}}), bucketmeta.ErrBucketFrozen)
 	f.applyMarkerAction(ConfigureMarker, 2, enabled)
 	f.applyMarkerAction(FreezeMarker, 2, enabled)
 	f.applyMarkerAction(ConfigureMarker, 1, suspended)
-	f.applyMarkerAction(CreateMarker, 0, Configuration{})
+	f.applyMarkerAction(CreateMarker, 0, bucketmeta.Configuration{})
 	require.NotEqual(t, NullVersion, f.requireVersion("key", Object{}))
 }
 
@@ -242,7 +246,216 @@ func TestConditionalDeletes(t *testing.T) {
 		require.Len(t, f.listAllVersions(), 1)
 	}
 	f.deleteTargets(DeleteTarget{Key: "key", Condition: DeleteCondition{IfMatch: "etag", Size: new(int64(1)), ModifiedAt: modifiedAt}})
-	f.configureBucket(Configuration{Versioning: VersioningEnabled})
+	f.configureBucket(bucketmeta.Configuration{Versioning: bucketmeta.VersioningEnabled})
 	require.Zero(t, f.deleteTargets(DeleteTarget{Key: "key", Condition: DeleteCondition{IfMatch: "etag"}})[0])
 	f.requireNoLeak()
+}
+
+func TestTabletAssignsModificationTimes(t *testing.T) {
+	f := newFixture(t)
+	address := ObjectAddress{f.bucket, "key"}
+	getModifiedAt := func() time.Time {
+		response, err := f.getObject(address.Key)
+		require.NoError(t, err)
+		return response.Object.ModifiedAt
+	}
+	storeModifiedAt := func(modifiedAt time.Time) {
+		f.requireUpdate(func(transaction *tablet.Transaction) error {
+			objectTable.Put(transaction, address.getObjectKey(), Object{ModifiedAt: modifiedAt})
+			return nil
+		})
+	}
+	f.requireVersion(address.Key, Object{ModifiedAt: time.Now().AddDate(0, 0, -3)})
+	require.WithinDuration(t, time.Now(), getModifiedAt(), time.Minute)
+
+	for _, overwrite := range []func(){
+		func() { f.putObject(address.Key) },
+		func() {
+			require.NoError(t, applyUpdate(f, replaceAttributes, ReplaceAttributesRequest{ObjectAddress: address}))
+		},
+	} {
+		// An earlier leader was slightly ahead.
+		previous := time.Now().Add(time.Second)
+		storeModifiedAt(previous)
+		overwrite()
+		require.False(t, getModifiedAt().Before(previous))
+
+		// An earlier release has stored the time of a wrong clock.
+		previous = time.Now().AddDate(1, 0, 0)
+		storeModifiedAt(previous)
+		overwrite()
+		require.Greater(t, getModifiedAt().Unix(), previous.Unix())
+	}
+}
+
+func (f *fixture) importVersion(origin Origin, isDeleteMarker bool) error {
+	if !isDeleteMarker {
+		body := f.writeBody(f.newAddress("key"), BodyID{}, 10)
+		request := CommitObjectRequest{BodyRequest: body, Object: Object{Content: body.Content, Size: 10}}
+		request.Condition.Origin = &origin
+		return applyUpdate(f, commitObject, request)
+	}
+	request := DeleteRequest{Bucket: f.bucket, Targets: []DeleteTarget{{Key: "key", Origin: &origin}}}
+	response, err := runUpdate(f, deleteObjects, request)
+	if err != nil {
+		return err
+	}
+	return response.Outcomes[0].Error.DecodeError()
+}
+
+func TestImportedVersionsKeepTheirIdentityAndOrder(t *testing.T) {
+	const foreignID, highID, markerID = "3HL4kqtJlcpXroDTDmJ.rmSpXd3dIbrHY", "ffffffffffffffffffffffffffffffff", "marker-of-another-store"
+	f, startTime := newFixture(t), time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC)
+	require.ErrorIs(t, f.importVersion(Origin{VersionID: foreignID}, false), bucketmeta.ErrInvalidBucketState)
+	lock := bucketmeta.ObjectLock{IsEnabled: true, DefaultMode: bucketmeta.Compliance, DefaultDays: 1}
+	require.NoError(t, applyUpdate(f, updateMarker, MarkerRequest{
+		Bucket: f.bucket, Action: ConfigureMarker, ConfigurationEpoch: 1,
+		Configuration: bucketmeta.Configuration{Versioning: bucketmeta.VersioningEnabled, ObjectLock: lock},
+	}))
+
+	var previous VersionStamp
+	for index, id := range []VersionID{NullVersion, foreignID, markerID, NullVersion, highID} {
+		origin := Origin{
+			VersionID:  id,
+			ModifiedAt: startTime.AddDate(0, 0, index),
+			ETag:       "etag-" + string(id),
+			Previous:   previous,
+		}
+		require.NoError(t, f.importVersion(origin, id == markerID))
+		require.ErrorIs(t, f.importVersion(origin, id == markerID), ErrPreconditionFailed, "a repetition")
+		previous = VersionStamp{id, origin.ModifiedAt.Unix()}
+	}
+	require.ErrorIs(t, f.importVersion(Origin{VersionID: foreignID, Previous: previous}, false), ErrPreconditionFailed)
+	f.putObject("key", 5)
+
+	// Pages of one entry continue at each kind of ID.
+	var ids []VersionID
+	for query := (ListQuery{Limit: 1}); ; {
+		page, err := runView(f, listVersions, ListRequest{Bucket: f.bucket, ListQuery: query})
+		require.NoError(t, err)
+		ids = append(ids, page.Entries[0].Version.ID)
+		if !page.IsTruncated {
+			break
+		}
+		query.After, query.AfterVersion = "key", page.Entries[0].Version.GetPosition()
+	}
+	require.Equal(t, []VersionID{highID, NullVersion, markerID, foreignID}, ids[1:])
+
+	response, err := runView(f, getObject,
+		GetRequest{ObjectAddress: ObjectAddress{f.bucket, "key"}, VersionID: foreignID})
+	require.NoError(t, err)
+	version := response.Object
+	require.Equal(t, "etag-"+foreignID, version.ETag)
+	require.Equal(t, []time.Time{startTime.AddDate(0, 0, 1), startTime.AddDate(0, 0, 2)},
+		[]time.Time{version.ModifiedAt.UTC(), version.NoncurrentAt.UTC()})
+	require.Zero(t, version.Attributes.Retention)
+	require.Equal(t, f.sumRecords(), f.readBucketUsage())
+}
+
+func TestCommitUsesProposedVersionID(t *testing.T) {
+	f, now, epoch := newFixture(t), time.Now(), uint64(0)
+	setVersioning := func(versioning bucketmeta.Versioning) {
+		epoch++
+		request := MarkerRequest{Bucket: f.bucket, Action: ConfigureMarker, ConfigurationEpoch: epoch, Configuration: bucketmeta.Configuration{Versioning: versioning}}
+		require.NoError(t, applyUpdate(f, updateMarker, request))
+	}
+	proposeID := func() VersionID {
+		now = now.Add(time.Minute)
+		id, err := runView(f, proposeVersionID, ProposalRequest{ObjectAddress{f.bucket, "key"}, now})
+		require.NoError(t, err)
+		return id
+	}
+	commitWithID := func(id VersionID) error {
+		return applyUpdate(f, commitObject, CommitObjectRequest{BodyRequest: BodyRequest{ContentAddress: f.newAddress("key")}, Condition: WriteCondition{ProposedID: &id}})
+	}
+	requireCommit := func(id VersionID) {
+		require.NoError(t, commitWithID(id))
+		current, err := f.getObject("key")
+		require.NoError(t, err)
+		require.Equal(t, id, current.Object.VersionID)
+	}
+
+	require.Empty(t, proposeID())
+	requireCommit("")
+	setVersioning(bucketmeta.VersioningEnabled)
+	require.ErrorIs(t, commitWithID(""), errkind.Unavailable)
+
+	first, overtaken, last := proposeID(), proposeID(), proposeID()
+	f.putObject("key", 1)
+	requireCommit(first)
+	f.putObject("key", 2)
+	requireCommit(last)
+	requireCommit(overtaken)
+	require.ErrorIs(t, commitWithID(overtaken), errkind.Unavailable, "an ID must be unique")
+	_, err := runView(f, getObject, GetRequest{ObjectAddress: ObjectAddress{f.bucket, "key"}, VersionID: first})
+	require.NoError(t, err)
+
+	beforeSuspension := proposeID()
+	setVersioning(bucketmeta.VersioningSuspended)
+	require.ErrorIs(t, commitWithID(beforeSuspension), errkind.Unavailable)
+}
+
+func TestProposedIDsThatCommitInReverseOrderStayAddressable(t *testing.T) {
+	f := newFixture(t)
+	address := ObjectAddress{f.bucket, "key"}
+	// expected holds the IDs from the newest to the oldest.
+	expected := []VersionID{f.requireVersion("key", Object{})}
+	f.configureBucket(bucketmeta.Configuration{Versioning: bucketmeta.VersioningEnabled})
+	listIDsAfter := func(position VersionID) []VersionID {
+		page, err := runView(f, listVersions, ListRequest{Bucket: f.bucket, ListQuery: ListQuery{After: "key", AfterVersion: position, Limit: 10}})
+		require.NoError(t, err)
+		ids := []VersionID{}
+		for _, entry := range page.Entries {
+			ids = append(ids, entry.Version.ID)
+		}
+		return ids
+	}
+	requireVersions := func() {
+		entries := f.listAllVersions()
+		require.Len(t, entries, len(expected))
+		for index, id := range expected {
+			version := entries[index].Version
+			require.Equal(t, id, version.ID)
+			require.Equal(t, index == 0, version.IsLatest)
+			found, err := runView(f, getObject, GetRequest{ObjectAddress: address, VersionID: id})
+			require.NoError(t, err)
+			require.Equal(t, id, found.Object.GetVersionID())
+			require.Equal(t, expected[index+1:], listIDsAfter(id))
+			require.Equal(t, expected[index+1:], listIDsAfter(version.GetPosition()))
+		}
+	}
+
+	// The second and third IDs encode the sequence numbers of other versions.
+	for _, sequence := range []uint64{500, 500, 501, 300, 200} {
+		id := newVersionID(sequence)
+		request := CommitObjectRequest{BodyRequest: BodyRequest{ContentAddress: f.newAddress("key")}, Condition: WriteCondition{ProposedID: &id}}
+		require.NoError(t, applyUpdate(f, commitObject, request))
+		expected = slices.Insert(expected, 0, id)
+		requireVersions()
+	}
+	expected = slices.Insert(expected, 0, f.requireVersion("key", Object{}))
+	requireVersions()
+
+	for _, index := range []int{2, 0, 0, 2} {
+		deleted := f.listAllVersions()[index].Version
+		f.deleteTargets(DeleteTarget{Key: "key", VersionID: deleted.ID})
+		expected = slices.Delete(expected, index, index+1)
+		requireVersions()
+		require.Equal(t, expected[index:], listIDsAfter(deleted.GetPosition()))
+		require.Equal(t, expected[index:], listIDsAfter(deleted.ID))
+		_, err := runView(f, getObject, GetRequest{ObjectAddress: address, VersionID: deleted.ID})
+		require.ErrorIs(t, err, ErrNoSuchVersion)
+	}
+	f.deleteAllVersions()
+	require.Zero(t, f.countRecords()[string(rune(nullTable))])
+	f.requireNoLeak()
+}
+
+func TestLongCopyCommitsAfterChangeOfVersioning(t *testing.T) {
+	f := newFixture(t)
+	id, err := runView(f, proposeVersionID, ProposalRequest{ObjectAddress{f.bucket, "key"}, time.Now()})
+	require.NoError(t, err)
+	f.configureBucket(bucketmeta.Configuration{Versioning: bucketmeta.VersioningEnabled})
+	request := CommitObjectRequest{BodyRequest: BodyRequest{ContentAddress: f.newAddress("key")}, Condition: WriteCondition{ProposedID: &id}}
+	knownbug.ExpectFailure(t, "F113", applyUpdate(f, commitObject, request))
 }

@@ -16,6 +16,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/base/errkind"
+	"restripe/internal/metadata/bucketmeta"
+	"restripe/internal/metadata/keyspace"
+	"restripe/internal/metadata/metadatatest"
+	"restripe/internal/metadata/suspension"
+	"restripe/internal/metadata/volumemeta"
+	"restripe/internal/shard"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/table"
 	"restripe/internal/tablet/tablettest"
@@ -31,7 +37,7 @@ var (
 type homeModel struct {
 	t       *testing.T
 	random  *rand.Rand
-	bucket  Bucket
+	bucket  bucketmeta.Bucket
 	tablets map[tablet.ID]*fixture
 	actors  []modelActor
 
@@ -45,7 +51,7 @@ type homeModel struct {
 	usedUploads []ContentAddress
 	// bodyExtents holds the registered extents by body key. committedBodies holds the bodies of each version that has
 	// existed.
-	bodyExtents     map[string][]Extent
+	bodyExtents     map[string][]shard.Extent
 	committedBodies map[ContentID][]BodyID
 	eventCounts     map[string]int
 }
@@ -65,12 +71,12 @@ func newHomeModel(t *testing.T, seed uint64, eventCounts map[string]int) *homeMo
 	m := &homeModel{
 		t: t, random: rand.New(rand.NewPCG(seed, 0)), tablets: map[tablet.ID]*fixture{}, eventCounts: eventCounts,
 		versions: map[string][]ContentID{}, uploads: map[ContentAddress]map[int]CommitPartRequest{},
-		bodyExtents: map[string][]Extent{}, committedBodies: map[ContentID][]BodyID{},
+		bodyExtents: map[string][]shard.Extent{}, committedBodies: map[ContentID][]BodyID{},
 	}
-	m.bucket = Bucket{ID: BucketID(NewContentID()), Tablets: modelTablets, Directory: NewDirectory(1)}
+	m.bucket = bucketmeta.Bucket{ID: bucketmeta.BucketID(NewContentID()), Tablets: modelTablets, Directory: bucketmeta.NewDirectory(1)}
 	m.movesSlots = seed%4 >= 2
 	if seed%2 == 1 {
-		m.bucket.Configuration.Versioning = VersioningEnabled
+		m.bucket.Configuration.Versioning = bucketmeta.VersioningEnabled
 	}
 	for _, id := range modelTablets {
 		f := &fixture{t: t, leader: tablettest.StartLeader(t), bucket: m.bucket.ID}
@@ -82,7 +88,7 @@ func newHomeModel(t *testing.T, seed uint64, eventCounts map[string]int) *homeMo
 		)
 		f.requireUpdate(
 			func(transaction *tablet.Transaction) error {
-				return m.setExclusion(transaction, Region{Slots: AllSlots}, id != 1)
+				return m.setExclusion(transaction, keyspace.Region{Slots: keyspace.AllSlots}, id != 1)
 			},
 		)
 	}
@@ -179,7 +185,7 @@ func (m *homeModel) requireKind(err error, kinds ...errkind.Kind) {
 }
 
 func (m *homeModel) addVersion(key string, content ContentID, bodies ...BodyID) {
-	if m.bucket.Configuration.Versioning == Unversioned {
+	if m.bucket.Configuration.Versioning == bucketmeta.Unversioned {
 		delete(m.versions, key)
 	}
 	m.versions[key], m.committedBodies[content] = append(m.versions[key], content), bodies
@@ -487,9 +493,9 @@ func (m *homeModel) repeatCompletion(pause pauseFunc, request CompleteUploadRequ
 	}))
 }
 
-func (m *homeModel) setExclusion(transaction *tablet.Transaction, region Region, isExcluded bool) error {
+func (m *homeModel) setExclusion(transaction *tablet.Transaction, region keyspace.Region, isExcluded bool) error {
 	current, _, err := markerTable.Get(transaction, m.bucket.ID[:])
-	current.Excluded = current.Excluded.setMembership(region, isExcluded)
+	current.Excluded = current.Excluded.SetMembership(region, isExcluded)
 	markerTable.Put(transaction, m.bucket.ID[:], current)
 	return err
 }
@@ -509,10 +515,10 @@ func (m *homeModel) transferRandomKey(pause pauseFunc) {
 func (m *homeModel) transferKey(pause pauseFunc, key string, destination tablet.ID) {
 	source := m.bucket.SelectTablet(key)
 	m.isTransferring = true
-	region := Region{newPrefixRange(key), AllSlots}
-	start, _ := region.Keys.encodeBounds(m.bucket.ID)
+	region := keyspace.Region{Keys: keyspace.NewPrefixRange(key), Slots: keyspace.AllSlots}
+	start, _ := encodeBounds(region.Keys, m.bucket.ID)
 	if m.movesSlots {
-		region = Region{Slots: newSlotSet(binary.LittleEndian.AppendUint64(nil, 1<<(hashKey(key)%maxSlotCount)))}
+		region = keyspace.Region{Slots: keyspace.NewSlotSet(binary.LittleEndian.AppendUint64(nil, 1<<(keyspace.HashKey(key)%keyspace.MaxSlotCount)))}
 	}
 	m.tablets[source].requireUpdate(func(transaction *tablet.Transaction) error {
 		return cmp.Or(m.setExclusion(transaction, region, true), prepareExport(transaction, m.bucket.ID, region))
@@ -539,7 +545,7 @@ func (m *homeModel) transferKey(pause pauseFunc, key string, destination tablet.
 		}
 		return m.setExclusion(transaction, region, false)
 	})
-	m.bucket.Directory.assignRegion(region, destination)
+	m.bucket.Directory.AssignRegion(region, destination)
 	m.bucket.Directory.Version++
 	pause()
 	m.tablets[source].requireUpdate(func(transaction *tablet.Transaction) error {
@@ -570,7 +576,7 @@ func (m *homeModel) deliverToHome(pause pauseFunc, sender, home tablet.ID) {
 	// The random IDs decide how many transactions follow, so a pause between them would make a seed irreproducible.
 	for pause(); len(messages) > 0; {
 		appliedCount, err := runUpdate(m.tablets[home], applyMessages, messages)
-		if m.requireKind(err, ErrSuspended); err != nil {
+		if m.requireKind(err, suspension.ErrSuspended); err != nil {
 			return
 		}
 		messages = messages[appliedCount:]
@@ -602,10 +608,10 @@ func (m *homeModel) collectGarbage(pauseFunc) {
 	f.collectGarbage(time.Time{})
 }
 
-func (m *homeModel) updateSuspensions(pause pauseFunc, action SuspensionAction) {
+func (m *homeModel) updateSuspensions(pause pauseFunc, action suspension.Action) {
 	for _, id := range modelTablets {
 		pause()
-		require.NoError(m.t, applyUpdate(m.tablets[id], updateSuspension, SuspensionRequest{Action: action}))
+		require.NoError(m.t, applyUpdate(m.tablets[id], suspension.ApplyRequest, suspension.Request{Action: action}))
 	}
 }
 
@@ -618,8 +624,8 @@ func (m *homeModel) backUpTablets(pause pauseFunc) {
 	for m.isTransferring {
 		pause()
 	}
-	m.updateSuspensions(skipPause, BeginSuspension)
-	snapshots := map[tablet.ID]snapshot{}
+	m.updateSuspensions(skipPause, suspension.Begin)
+	snapshots := map[tablet.ID]metadatatest.Snapshot{}
 	audit := SnapshotAudit{StaleHomes: modelTablets}
 	for len(audit.StaleHomes) > 0 {
 		for _, index := range m.random.Perm(len(audit.StaleHomes)) {
@@ -631,7 +637,7 @@ func (m *homeModel) backUpTablets(pause pauseFunc) {
 	}
 	m.eventCounts["orphan"] += len(audit.orphans)
 	for id, records := range snapshots {
-		var restored snapshot
+		var restored metadatatest.Snapshot
 		for _, record := range records {
 			if record = audit.ResolveRecord(record); record.Key != nil {
 				restored = append(restored, record)
@@ -641,12 +647,12 @@ func (m *homeModel) backUpTablets(pause pauseFunc) {
 		snapshots[id] = restored
 	}
 	m.requireConsistent(snapshots)
-	m.updateSuspensions(pause, EndSuspension)
+	m.updateSuspensions(pause, suspension.End)
 	m.isBackingUp = false
 }
 
-func (m *homeModel) auditSnapshots(snapshots map[tablet.ID]snapshot) SnapshotAudit {
-	audits, buckets := map[tablet.ID]*TabletAudit{}, map[BucketID]*Bucket{m.bucket.ID: &m.bucket}
+func (m *homeModel) auditSnapshots(snapshots map[tablet.ID]metadatatest.Snapshot) SnapshotAudit {
+	audits, buckets := map[tablet.ID]*TabletAudit{}, map[bucketmeta.BucketID]*bucketmeta.Bucket{m.bucket.ID: &m.bucket}
 	for id, records := range snapshots {
 		audits[id] = NewTabletAudit(id, buckets)
 		for _, record := range records {
@@ -658,10 +664,7 @@ func (m *homeModel) auditSnapshots(snapshots map[tablet.ID]snapshot) SnapshotAud
 	return audit
 }
 
-// snapshot holds the records of a tablet in key order, and reads them as a tablet.Reader.
-type snapshot []tablet.Record
-
-func (f *fixture) takeSnapshot() (records snapshot) {
+func (f *fixture) takeSnapshot() (records metadatatest.Snapshot) {
 	_, err := tablet.View(f.t.Context(), f.leader, func(reader tablet.Reader) (Empty, error) {
 		return Empty{}, reader.Scan(nil, nil, func(key, value []byte, _ uint64) (bool, error) {
 			records = append(records, tablet.Record{Key: bytes.Clone(key), Value: bytes.Clone(value)})
@@ -672,43 +675,15 @@ func (f *fixture) takeSnapshot() (records snapshot) {
 	return records
 }
 
-func (records snapshot) findKey(key []byte) (int, bool) {
-	return slices.BinarySearchFunc(
-		records,
-		key,
-		func(record tablet.Record, key []byte) int { return bytes.Compare(record.Key, key) },
-	)
-}
-
-func (records snapshot) Get(key []byte) ([]byte, uint64, error) {
-	if index, exists := records.findKey(key); exists {
-		return records[index].Value, 1, nil
-	}
-	return nil, 0, nil
-}
-
-func (records snapshot) Scan(start, end []byte, visit func(key, value []byte, version uint64) (bool, error)) error {
-	index, _ := records.findKey(start)
-	for _, record := range records[index:] {
-		if len(end) > 0 && bytes.Compare(record.Key, end) >= 0 {
-			break
-		}
-		if more, err := visit(record.Key, record.Value, 1); err != nil || !more {
-			return err
-		}
-	}
-	return nil
-}
-
-func (m *homeModel) takeSnapshots() map[tablet.ID]snapshot {
-	snapshots := map[tablet.ID]snapshot{}
+func (m *homeModel) takeSnapshots() map[tablet.ID]metadatatest.Snapshot {
+	snapshots := map[tablet.ID]metadatatest.Snapshot{}
 	for id, f := range m.tablets {
 		snapshots[id] = f.takeSnapshot()
 	}
 	return snapshots
 }
 
-func listRows[Record any](t *testing.T, records snapshot, source table.Table[Record]) []table.Row[Record] {
+func listRows[Record any](t *testing.T, records metadatatest.Snapshot, source table.Table[Record]) []table.Row[Record] {
 	rows, err := source.List(records, table.Span{}, math.MaxInt)
 	require.NoError(t, err)
 	return rows
@@ -716,13 +691,13 @@ func listRows[Record any](t *testing.T, records snapshot, source table.Table[Rec
 
 // requireConsistent checks that every version is whole and will stay so, and that something leads to every other
 // content. It returns the versions in the form of homeModel.versions.
-func (m *homeModel) requireConsistent(snapshots map[tablet.ID]snapshot) map[string][]ContentID {
+func (m *homeModel) requireConsistent(snapshots map[tablet.ID]metadatatest.Snapshot) map[string][]ContentID {
 	// doomed holds the contents and bodies that will be freed without any request.
 	doomed, isReferenced := map[string]bool{}, map[ContentID]bool{}
 	versions := map[string][]Object{}
 	for id, records := range snapshots {
-		for _, row := range listRows(m.t, records, garbageTable) {
-			doomed[string(row.Key[timeKeySize:])] = true
+		for _, row := range listRows(m.t, records, volumemeta.GarbageTable) {
+			doomed[string(row.Key[volumemeta.TimeKeySize:])] = true
 		}
 		for _, row := range listRows(m.t, records, bodyLeaseTable) {
 			doomed[string(row.Key)] = true
@@ -743,7 +718,7 @@ func (m *homeModel) requireConsistent(snapshots map[tablet.ID]snapshot) map[stri
 		}
 	}
 	for _, records := range snapshots {
-		for _, row := range listRows(m.t, records, extentTable) {
+		for _, row := range listRows(m.t, records, volumemeta.ExtentTable) {
 			content, body := ContentID(row.Key), row.Key[:len(ContentID{})+len(BodyID{})]
 			require.True(
 				m.t,
@@ -765,9 +740,9 @@ func (m *homeModel) requireConsistent(snapshots map[tablet.ID]snapshot) map[stri
 	return contents
 }
 
-func (m *homeModel) requireWholeVersion(home snapshot, version Object, doomed map[string]bool) {
+func (m *homeModel) requireWholeVersion(home metadatatest.Snapshot, version Object, doomed map[string]bool) {
 	require.False(m.t, doomed[string(version.Content[:])], "the content of a version will be freed")
-	var expectedExtents, extents []Extent
+	var expectedExtents, extents []shard.Extent
 	var expectedParts []Part
 	var offset int64
 	for index, body := range m.committedBodies[version.Content] {

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 
+	"restripe/internal/metadata/bucketmeta"
+	"restripe/internal/metadata/keyspace"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/table"
 )
@@ -23,21 +25,21 @@ const (
 // ListRequest lists the part of a bucket that is in Keys. It fails with ErrKeyMoved unless the tablet owns Slots of all
 // keys that the page covers. The page also has the keys of any further slots that the tablet owns.
 type ListRequest struct {
-	Bucket BucketID
+	Bucket bucketmeta.BucketID
 	ListQuery
-	Keys KeyRange `cbor:",omitzero"`
+	Keys keyspace.KeyRange `cbor:",omitzero"`
 	// Slots is empty for AllSlots.
-	Slots SlotSet `cbor:",omitempty"`
+	Slots keyspace.SlotSet `cbor:",omitempty"`
 }
 
 // GetRemainingKeys returns the range of all keys that can contribute an entry.
-func (query ListQuery) GetRemainingKeys() KeyRange {
-	keys := newPrefixRange(query.Prefix).Intersect(KeyRange{Start: query.After})
+func (query ListQuery) GetRemainingKeys() keyspace.KeyRange {
+	keys := keyspace.NewPrefixRange(query.Prefix).Intersect(keyspace.KeyRange{Start: query.After})
 	if !strings.HasPrefix(query.After, query.Prefix) {
 		return keys
 	}
 	if commonPrefix, isGrouped := query.getCommonPrefix(query.After); isGrouped {
-		keys.Start = max(keys.Start, newPrefixRange(commonPrefix).End)
+		keys.Start = max(keys.Start, keyspace.NewPrefixRange(commonPrefix).End)
 	}
 	return keys
 }
@@ -46,7 +48,7 @@ func (query ListQuery) GetRemainingKeys() KeyRange {
 func listOwnedKeys(reader tablet.Reader, request ListRequest, list func(marker, ListRequest) (ListPage, error)) (ListPage, error) {
 	requested := request.Keys.Intersect(request.GetRemainingKeys())
 	bucket, markerErr := getOpenMarker(reader, request.Bucket)
-	ownedKeys, isOwned := bucket.selectOwnedKeys(Region{requested, cmp.Or(request.Slots, AllSlots)})
+	ownedKeys, isOwned := bucket.selectOwnedKeys(keyspace.Region{Keys: requested, Slots: cmp.Or(request.Slots, keyspace.AllSlots)})
 	if !isOwned {
 		return ListPage{}, errKeyMoved
 	}
@@ -165,7 +167,7 @@ func listEntries[Record any](
 	reader tablet.Reader, bucket marker, records table.Table[Record], request ListRequest, start []byte,
 	newEntry func(Record) ListEntry,
 ) (page ListPage, err error) {
-	first, end := request.Keys.encodeBounds(request.Bucket)
+	first, end := encodeBounds(request.Keys, request.Bucket)
 	for start != nil && err == nil {
 		if bytes.Compare(start, first) > 0 {
 			first = start

@@ -12,6 +12,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"restripe/internal/base/budget"
+	"restripe/internal/metadata/suspension"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/routing"
 	"restripe/internal/tablet/table"
@@ -86,7 +88,7 @@ func releaseContent(transaction *tablet.Transaction, version Object) {
 	case version.Home != 0:
 		enqueueMessage(transaction, version.Home, message{Kind: releaseMessage, Content: version.Content})
 	case version.hasContent():
-		enqueueGarbage(transaction, version.Content[:])
+		volumemeta.EnqueueGarbage(transaction, version.Content[:])
 	}
 }
 
@@ -164,7 +166,7 @@ func (outbox Outbox) deliverPage(ctx context.Context, rows []table.Row[message])
 		})
 	}
 	_ = deliveries.Wait()
-	return failures, UpdateLocally(ctx, outbox.Leader, "", func(transaction *tablet.Transaction) error {
+	return failures, tablet.UpdateLocally(ctx, outbox.Leader, "", func(transaction *tablet.Transaction) error {
 		for _, row := range rows {
 			if failures[parseOutboxKey(row.Key)] == nil {
 				deleteMessage(transaction, row)
@@ -199,7 +201,7 @@ func serveMessages(ctx context.Context, leader *tablet.Leader, _ tablet.RequestI
 // applyMessages stops after the first message that finishes an upload, which can write thousands of records. It also
 // stops before a second message on one content, because a transaction does not see its own writes.
 func applyMessages(transaction *tablet.Transaction, messages []message) (appliedCount int, err error) {
-	if err := requireUnsuspended(transaction); err != nil {
+	if err := suspension.RequireUnsuspended(transaction); err != nil {
 		return 0, err
 	}
 	for index, decision := range messages {
@@ -226,9 +228,9 @@ func applyMessage(transaction *tablet.Transaction, decision message) (hasFinishe
 	}
 	switch {
 	case decision.Kind == releaseMessage, decision.Kind == abortMessage && pending.IsUpload:
-		enqueueGarbage(transaction, content)
+		volumemeta.EnqueueGarbage(transaction, content)
 	case decision.Kind == abortMessage && isPending:
-		enqueueGarbage(transaction, newBodyKey(decision.Content, BodyID{}))
+		volumemeta.EnqueueGarbage(transaction, newBodyKey(decision.Content, BodyID{}))
 	}
 	switch {
 	case decision.Kind == abortMessage && !isPending:

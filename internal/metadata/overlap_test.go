@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/base/codec"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/shard"
 	"restripe/internal/tablet"
 )
@@ -20,7 +21,7 @@ import (
 func (f *fixture) newRowRequest(blocks shard.Range) CommitObjectRequest {
 	length := blocks.Count * int64(NewDefaultSettings().Code.DataSlots) * shard.BlockSize
 	body := BodyRequest{ContentAddress: f.newAddress(NewContentID().String()), EndOffset: length}
-	body.Extent = &Extent{Volume: f.volume, Block: blocks.Start, Length: length}
+	body.Extent = &shard.Extent{Volume: f.volume, Block: blocks.Start, Length: length}
 	return CommitObjectRequest{BodyRequest: body, Object: Object{Content: body.Content, Size: length}}
 }
 
@@ -55,8 +56,8 @@ func TestExtentIsRefusedExactlyIfItOverlapsListedRow(t *testing.T) {
 
 func TestExtentAtEndOfLargestChunkIsRefused(t *testing.T) {
 	f := newFixture(t)
-	require.NoError(t, applyUpdate(f, commitObject, f.newRowRequest(shard.Range{Start: 5, Count: maxChunkBlocks})))
-	require.ErrorIs(t, applyUpdate(f, commitObject, f.newRowRequest(shard.Range{Start: 4 + maxChunkBlocks, Count: 1})), shard.ErrReused)
+	require.NoError(t, applyUpdate(f, commitObject, f.newRowRequest(shard.Range{Start: 5, Count: volumemeta.MaxChunkBlocks})))
+	require.ErrorIs(t, applyUpdate(f, commitObject, f.newRowRequest(shard.Range{Start: 4 + volumemeta.MaxChunkBlocks, Count: 1})), shard.ErrReused)
 }
 
 func TestExtentMustHaveBeenReservedInThisVolume(t *testing.T) {
@@ -83,7 +84,7 @@ func (f *fixture) updateAround(update func(*tablet.Transaction) error, intervene
 	hasRead, canCommit, result := make(chan struct{}), make(chan struct{}), make(chan error)
 	signalRead := sync.OnceFunc(func() { close(hasRead) })
 	go func() {
-		result <- UpdateLocally(f.t.Context(), f.leader, "", func(transaction *tablet.Transaction) error {
+		result <- tablet.UpdateLocally(f.t.Context(), f.leader, "", func(transaction *tablet.Transaction) error {
 			attemptCount++
 			err := update(transaction)
 			signalRead()
@@ -109,8 +110,8 @@ func TestConcurrentCommitsConflictOnlyIfTheyOverlap(t *testing.T) {
 		commitRow(8, 2)
 		commitRow(15, 1)
 		f.requireUpdate(func(transaction *tablet.Transaction) error {
-			allocation, err := GetAllocation(transaction, f.volume)
-			ReserveBlocks(transaction, f.volume, allocation, 1)
+			allocation, err := volumemeta.GetAllocation(transaction, f.volume)
+			volumemeta.ReserveBlocks(transaction, f.volume, allocation, 1)
 			return err
 		})
 	})
@@ -148,7 +149,7 @@ func TestRowOfOneBlockIsCheckedWithoutScan(t *testing.T) {
 		var counter scanCounter
 		_, err := tablet.View(t.Context(), f.leader, func(reader tablet.Reader) (bool, error) {
 			counter.Reader = reader
-			return checkRows(&counter, liveTable, f.volume, block, block+1, shard.Range{Start: block, Count: 1})
+			return volumemeta.CheckRows(&counter, volumemeta.LiveTable, f.volume, block, block+1, shard.Range{Start: block, Count: 1})
 		})
 		require.ErrorIs(t, err, expectedErr, "block %d", block)
 		require.Zero(t, counter.scanCount, "block %d", block)
@@ -172,13 +173,13 @@ func TestExactlyOneOfSimultaneousOverlappingRowsCommits(t *testing.T) {
 
 // A change of these encodings needs a new records format.
 func TestExtentsOfBothFormatsAreDecoded(t *testing.T) {
-	for encoding, expected := range map[string]Extent{
+	for encoding, expected := range map[string]shard.Extent{
 		"83070c191000":           {Volume: 7, Block: 12, Length: 4096},
 		"84070c1910004401020304": {Volume: 7, Block: 12, Length: 4096, Digest: shard.RowDigest{1, 2, 3, 4}},
 	} {
 		encoded, err := hex.DecodeString(encoding)
 		require.NoError(t, err)
-		decoded, err := codec.Decode[Extent](encoded)
+		decoded, err := codec.Decode[shard.Extent](encoded)
 		require.NoError(t, err)
 		require.Equal(t, expected, decoded)
 	}
@@ -186,10 +187,10 @@ func TestExtentsOfBothFormatsAreDecoded(t *testing.T) {
 
 func FuzzExtentRoundTrip(f *testing.F) {
 	f.Add([]byte{0x83, 7, 12, 1})
-	f.Add(codec.Encode(Extent{Volume: 7, Length: 1, Digest: shard.RowDigest{1, 2, 3, 4}}))
+	f.Add(codec.Encode(shard.Extent{Volume: 7, Length: 1, Digest: shard.RowDigest{1, 2, 3, 4}}))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		if extent, err := codec.Decode[Extent](encoded); err == nil {
-			decoded, err := codec.Decode[Extent](codec.Encode(extent))
+		if extent, err := codec.Decode[shard.Extent](encoded); err == nil {
+			decoded, err := codec.Decode[shard.Extent](codec.Encode(extent))
 			require.NoError(t, err)
 			require.Equal(t, extent, decoded)
 		}

@@ -4,6 +4,8 @@ import (
 	"errors"
 
 	"restripe/internal/base/errkind"
+	"restripe/internal/metadata/bucketmeta"
+	"restripe/internal/metadata/keyspace"
 	"restripe/internal/tablet"
 )
 
@@ -15,8 +17,8 @@ var errKeyMoved = ErrKeyMoved.Errorf("the key is being transferred to another ta
 
 // ownsKey reports whether the tablet may read and change the records of key.
 func (bucket marker) ownsKey(key string) bool {
-	excluded, _ := bucket.Excluded.locateKey(key)
-	return !excluded.hasKey(key)
+	excluded, _ := bucket.Excluded.LocateKey(key)
+	return !excluded.HasKey(key)
 }
 
 func (bucket marker) requireKey(key string) error {
@@ -45,11 +47,11 @@ func requireOwnedKey(reader tablet.Reader, address ObjectAddress) error {
 }
 
 // selectOwnedKeys returns the first keys of region of which the tablet owns all its slots, and false if there are none.
-func (bucket marker) selectOwnedKeys(region Region) (KeyRange, bool) {
+func (bucket marker) selectOwnedKeys(region keyspace.Region) (keyspace.KeyRange, bool) {
 	for start := region.Keys.Start; ; {
-		excluded, end := bucket.Excluded.locateKey(start)
-		if excluded.intersectSlots(region.Slots) != "" {
-			return KeyRange{region.Keys.Start, start}, start != region.Keys.Start
+		excluded, end := bucket.Excluded.LocateKey(start)
+		if excluded.IntersectSlots(region.Slots) != "" {
+			return keyspace.KeyRange{Start: region.Keys.Start, End: start}, start != region.Keys.Start
 		}
 		if end == "" || !region.Keys.HasKey(end) {
 			return region.Keys, true
@@ -59,11 +61,11 @@ func (bucket marker) selectOwnedKeys(region Region) (KeyRange, bool) {
 }
 
 // listSoleRanges returns the ranges of which the tablet owns all slots.
-func (bucket marker) listSoleRanges() (ranges []KeyRange) {
+func (bucket marker) listSoleRanges() (ranges []keyspace.KeyRange) {
 	for start := ""; ; {
-		excluded, end := bucket.Excluded.locateKey(start)
+		excluded, end := bucket.Excluded.LocateKey(start)
 		if excluded == "" {
-			ranges = append(ranges, KeyRange{start, end})
+			ranges = append(ranges, keyspace.KeyRange{Start: start, End: end})
 		}
 		if start = end; start == "" {
 			return ranges
@@ -74,22 +76,22 @@ func (bucket marker) listSoleRanges() (ranges []KeyRange) {
 // limitToSlots precedes the first batch of a tablet. Until then it owns the same slots of all keys, but the marker of
 // an earlier release does not record them, and relies on the gateways to hash. That is safe only while every directory
 // that has ever existed gives the tablet the same keys.
-func (bucket *marker) limitToSlots(reader tablet.Reader, id BucketID, slots SlotSet) error {
+func (bucket *marker) limitToSlots(reader tablet.Reader, id bucketmeta.BucketID, slots keyspace.SlotSet) error {
 	if bucket.Excluded != "" {
 		return nil
 	}
 	lastBatchVersion, err := lastBatchTable.GetVersion(reader, id[:])
 	if lastBatchVersion == 0 {
-		bucket.Excluded = allKeys.setMembership(Region{Slots: slots}, false)
+		bucket.Excluded = keyspace.AllKeys.SetMembership(keyspace.Region{Slots: slots}, false)
 	}
 	return err
 }
 
 // storeOwnership stores the marker of a bucket with region included or excluded.
-func storeOwnership(transaction *tablet.Transaction, id BucketID, bucket marker, region Region, isOwned bool) {
-	bucket.Excluded = bucket.Excluded.setMembership(region, !isOwned)
+func storeOwnership(transaction *tablet.Transaction, id bucketmeta.BucketID, bucket marker, region keyspace.Region, isOwned bool) {
+	bucket.Excluded = bucket.Excluded.SetMembership(region, !isOwned)
 	markerTable.Put(transaction, id[:], bucket)
-	if bucket.Excluded == "" || bucket.Excluded == allKeys {
+	if bucket.Excluded == "" || bucket.Excluded == keyspace.AllKeys {
 		partialShareTable.Delete(transaction, id[:])
 	} else {
 		partialShareTable.Put(transaction, id[:], Empty{})
@@ -97,7 +99,7 @@ func storeOwnership(transaction *tablet.Transaction, id BucketID, bucket marker,
 }
 
 // removeOwnership belongs to the removal of a marker. No batch is open then, because that would block the deletion.
-func removeOwnership(transaction *tablet.Transaction, id BucketID) {
+func removeOwnership(transaction *tablet.Transaction, id bucketmeta.BucketID) {
 	lastBatchTable.Delete(transaction, id[:])
 	partialShareTable.Delete(transaction, id[:])
 }

@@ -8,10 +8,43 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"restripe/internal/base/clock"
+	"restripe/internal/metadata/bucketmeta"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/routing"
-	"restripe/internal/tablet/table"
 )
+
+const markerConcurrency = 32
+
+// FinishChange returns once the configuration in bucket, a record that the root has returned, has taken effect.
+func FinishChange(ctx context.Context, router *routing.Router, bucket bucketmeta.Bucket) error {
+	if !bucket.IsChanging {
+		return nil
+	}
+	for _, action := range []MarkerAction{FreezeMarker, ConfigureMarker} {
+		if err := UpdateMarkers(ctx, router, bucket, action); err != nil {
+			return err
+		}
+	}
+	_, err := bucketmeta.EndChange.Call(ctx, router, RootTablet, bucketmeta.Bucket{Name: bucket.Name, ID: bucket.ID, ConfigurationEpoch: bucket.ConfigurationEpoch})
+	return err
+}
+
+// UpdateMarkers applies action in every tablet of bucket, and returns the first error after all calls have ended.
+func UpdateMarkers(ctx context.Context, router *routing.Router, bucket bucketmeta.Bucket, action MarkerAction) error {
+	request := MarkerRequest{
+		Bucket: bucket.ID, Action: action, DeletionEpoch: bucket.DeletionEpoch,
+		Name: bucket.Name, Configuration: bucket.Configuration, ConfigurationEpoch: bucket.ConfigurationEpoch,
+	}
+	var calls errgroup.Group
+	calls.SetLimit(markerConcurrency)
+	for _, id := range bucket.Tablets {
+		calls.Go(func() error {
+			_, err := UpdateMarker.Call(ctx, router, id, request)
+			return err
+		})
+	}
+	return calls.Wait()
+}
 
 // pendingChangeInterval is how long the root's leader leaves a change to the gateway that has begun it.
 const pendingChangeInterval = time.Second
@@ -21,7 +54,7 @@ const pendingChangeInterval = time.Second
 func FinishAbandonedChanges(ctx context.Context, leader *tablet.Leader, router *routing.Router) {
 	var previousVersions map[string]uint64
 	clock.RunPeriodically(ctx, "finish changes of bucket configurations", pendingChangeInterval, func(ctx context.Context) error {
-		versions, err := ListPendingChanges(ctx, leader)
+		versions, err := bucketmeta.ListPendingChanges(ctx, leader)
 		var changes errgroup.Group
 		changes.SetLimit(markerConcurrency)
 		for name, version := range versions {
@@ -34,26 +67,8 @@ func FinishAbandonedChanges(ctx context.Context, leader *tablet.Leader, router *
 	})
 }
 
-// ListPendingChanges returns the buckets that have IsChanging set, by name, each with a version that identifies the change.
-func ListPendingChanges(ctx context.Context, root *tablet.Leader) (map[string]uint64, error) {
-	return runWithBucketIndexes(ctx, root, func() (map[string]uint64, error) {
-		return tablet.ViewUnconfirmed(root, listPendingChanges)
-	})
-}
-
-func listPendingChanges(reader tablet.Reader) (map[string]uint64, error) {
-	if err := requireBucketIndexes(reader); err != nil {
-		return nil, err
-	}
-	versions := map[string]uint64{}
-	return versions, pendingChangeTable.Scan(reader, table.Span{}, func(row table.Row[Empty]) (bool, error) {
-		versions[string(row.Key)] = row.Version
-		return true, nil
-	})
-}
-
 func finishChangeByName(ctx context.Context, router *routing.Router, name string) error {
-	bucket, err := GetBucket.Call(ctx, router, RootTablet, name)
+	bucket, err := bucketmeta.GetBucket.Call(ctx, router, RootTablet, name)
 	if err != nil {
 		return err
 	}

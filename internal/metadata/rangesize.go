@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"restripe/internal/base/budget"
+	"restripe/internal/metadata/bucketmeta"
+	"restripe/internal/metadata/keyspace"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/routing"
 	"restripe/internal/tablet/table"
@@ -14,15 +16,15 @@ import (
 const maxMeasuredRecords = 4096
 
 // measureKeys is a method of object tablets. It counts the records of the first keys of a range.
-const measureKeys tablet.Method[measurementRequest, SentBatch] = "metadata.MeasureKeys"
+const measureKeys tablet.Method[measurementRequest, bucketmeta.SentBatch] = "metadata.MeasureKeys"
 
 type measurementRequest struct {
-	Bucket      BucketID
-	Keys        KeyRange
+	Bucket      bucketmeta.BucketID
+	Keys        keyspace.KeyRange
 	RecordLimit int
 }
 
-func measureLeadingKeys(reader tablet.Reader, request measurementRequest) (result SentBatch, err error) {
+func measureLeadingKeys(reader tablet.Reader, request measurementRequest) (result bucketmeta.SentBatch, err error) {
 	result.Region.Keys, err = selectLeadingKeys(reader, request.Bucket, request.Keys, max(1, request.RecordLimit))
 	for _, prefix := range keyTables {
 		if err == nil {
@@ -38,19 +40,19 @@ func measureLeadingKeys(reader tablet.Reader, request measurementRequest) (resul
 // SelectKeysByCount returns the first of keys that have about recordCount records in a tablet, which must be positive,
 // or all keys if they have fewer. It also returns the number of their records.
 func SelectKeysByCount(
-	ctx context.Context, router *routing.Router, id tablet.ID, bucket BucketID, keys KeyRange, recordCount int64,
-) (selected KeyRange, selectedCount int64, err error) {
+	ctx context.Context, router *routing.Router, id tablet.ID, bucket bucketmeta.BucketID, keys keyspace.KeyRange, recordCount int64,
+) (selected keyspace.KeyRange, selectedCount int64, err error) {
 	for remaining := keys; ; {
 		// Both the current and the noncurrent versions can reach the limit.
 		limit := min((recordCount-selectedCount+1)/2, maxMeasuredRecords)
 		page, err := measureKeys.Call(ctx, router, id, measurementRequest{bucket, remaining, int(limit)})
 		selectedCount += page.RecordCount
 		if err != nil || selectedCount >= recordCount || page.Region.Keys.End == keys.End {
-			return KeyRange{keys.Start, page.Region.Keys.End}, selectedCount, err
+			return keyspace.KeyRange{Start: keys.Start, End: page.Region.Keys.End}, selectedCount, err
 		}
 		remaining.Start = page.Region.Keys.End
 		if err := budget.WaitForScanTurn(ctx); err != nil {
-			return KeyRange{}, 0, err
+			return keyspace.KeyRange{}, 0, err
 		}
 	}
 }
@@ -59,8 +61,8 @@ func SelectKeysByCount(
 const maxTailRecords = 100_000
 
 // FindOlderKey returns the first of keys whose current version was written before cutoff, or keys.End if there is none.
-func FindOlderKey(reader tablet.Reader, bucket BucketID, keys KeyRange, cutoff time.Time) (string, error) {
-	start, end := keys.encodeBounds(bucket)
+func FindOlderKey(reader tablet.Reader, bucket bucketmeta.BucketID, keys keyspace.KeyRange, cutoff time.Time) (string, error) {
+	start, end := encodeBounds(keys, bucket)
 	recordCount := 0
 	err := objectTable.ScanRange(reader, start, end, func(row table.Row[Object]) (bool, error) {
 		recordCount++
@@ -74,7 +76,7 @@ func FindOlderKey(reader tablet.Reader, bucket BucketID, keys KeyRange, cutoff t
 }
 
 // selectTail returns the part of keys that begins with its last object.
-func selectTail(reader tablet.Reader, bucket BucketID, keys KeyRange) (KeyRange, error) {
+func selectTail(reader tablet.Reader, bucket bucketmeta.BucketID, keys keyspace.KeyRange) (keyspace.KeyRange, error) {
 	var lastKey []byte
 	recordCount := 0
 	err := scanKeyTable(reader, byte(objectTable), bucket, keys, nil, func(record tablet.Record) bool {
@@ -91,16 +93,16 @@ func selectTail(reader tablet.Reader, bucket BucketID, keys KeyRange) (KeyRange,
 // PartialShare describes a tablet's ranges of a bucket of which other tablets own the rest.
 type PartialShare struct {
 	// Ranges omits the hashed ones.
-	Ranges []KeyRange
+	Ranges []keyspace.KeyRange
 	// EmptyRanges are those of Ranges without any record.
-	EmptyRanges []KeyRange
+	EmptyRanges []keyspace.KeyRange
 }
 
 // ReadPartialShares returns the buckets of which the tablet owns some keys, and not all.
-func ReadPartialShares(reader tablet.Reader) (map[BucketID]PartialShare, error) {
-	shares := map[BucketID]PartialShare{}
+func ReadPartialShares(reader tablet.Reader) (map[bucketmeta.BucketID]PartialShare, error) {
+	shares := map[bucketmeta.BucketID]PartialShare{}
 	return shares, partialShareTable.Scan(reader, table.Span{}, func(row table.Row[Empty]) (bool, error) {
-		id := BucketID(row.Key)
+		id := bucketmeta.BucketID(row.Key)
 		bucket, _, err := markerTable.Get(reader, id[:])
 		if err != nil {
 			return false, err
@@ -120,7 +122,7 @@ func ReadPartialShares(reader tablet.Reader) (map[BucketID]PartialShare, error) 
 	})
 }
 
-func hasKeyRecords(reader tablet.Reader, bucket BucketID, keys KeyRange) (hasRecords bool, err error) {
+func hasKeyRecords(reader tablet.Reader, bucket bucketmeta.BucketID, keys keyspace.KeyRange) (hasRecords bool, err error) {
 	for _, prefix := range keyTables {
 		err := scanKeyTable(reader, prefix, bucket, keys, nil, func(tablet.Record) bool {
 			hasRecords = true

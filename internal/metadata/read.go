@@ -9,6 +9,8 @@ import (
 	"restripe/internal/base/datakey"
 	"restripe/internal/base/errkind"
 	"restripe/internal/metadata/lifecycle"
+	"restripe/internal/metadata/volumemeta"
+	"restripe/internal/shard"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/table"
 )
@@ -67,7 +69,7 @@ type GetResponse struct {
 // Piece is an extent and its position in an object.
 type Piece struct {
 	_      struct{} `cbor:",toarray"`
-	Extent Extent
+	Extent shard.Extent
 	Offset int64
 	// VolumeVersion tells a gateway whether its cached volume record is current.
 	VolumeVersion uint64
@@ -86,9 +88,9 @@ type BodyPosition struct {
 }
 
 // DecodeVolume takes a piece that has a VolumeRecord.
-func (piece Piece) DecodeVolume() (*VersionedVolume, error) {
-	volume, err := codec.Decode[Volume](piece.VolumeRecord)
-	return &VersionedVolume{Volume: volume, Version: piece.VolumeVersion}, err
+func (piece Piece) DecodeVolume() (*volumemeta.VersionedVolume, error) {
+	volume, err := codec.Decode[volumemeta.Volume](piece.VolumeRecord)
+	return &volumemeta.VersionedVolume{Volume: volume, Version: piece.VolumeVersion}, err
 }
 
 // GetLength returns the number of object bytes in the piece.
@@ -184,7 +186,7 @@ func listPieces(reader tablet.Reader, request PieceRequest) (pieces []Piece, err
 	}
 	appendBody := func(body BodyID, bodyOffset int64) error {
 		span := newOffsetSpan(newBodyKey(request.Content, body), max(0, request.Start-bodyOffset))
-		return extentTable.Scan(reader, span, func(row table.Row[Extent]) (bool, error) {
+		return volumemeta.ExtentTable.Scan(reader, span, func(row table.Row[shard.Extent]) (bool, error) {
 			piece := Piece{Extent: row.Record}
 			if request.IsEncrypted {
 				piece.Position = &BodyPosition{Body: body}
@@ -195,7 +197,7 @@ func listPieces(reader tablet.Reader, request PieceRequest) (pieces []Piece, err
 			if index := slices.IndexFunc(pieces, func(other Piece) bool { return other.Extent.Volume == piece.Extent.Volume }); index >= 0 {
 				piece.VolumeVersion = pieces[index].VolumeVersion
 			} else {
-				piece.VolumeRecord, piece.VolumeVersion, err = reader.Get(volumeTable.NewKey(newVolumeKey(piece.Extent.Volume)))
+				piece.VolumeRecord, piece.VolumeVersion, err = reader.Get(volumemeta.VolumeTable.NewKey(volumemeta.NewVolumeKey(piece.Extent.Volume)))
 			}
 			pieces = append(pieces, piece)
 			return needsMore(), err
@@ -268,9 +270,31 @@ func requireUncollected(reader tablet.Reader, address ContentAddress) error {
 	if err != nil {
 		return err
 	}
-	extents, err := extentTable.List(reader, table.Span{Prefix: address.Content[:]}, 1)
+	extents, err := volumemeta.ExtentTable.List(reader, table.Span{Prefix: address.Content[:]}, 1)
 	if err == nil && (version != 0 || len(extents) == 0) {
 		err = errkind.Conflict.Errorf("the version of key %q that was being read has been freed", address.Key)
 	}
 	return err
+}
+
+// ByteRange is an HTTP byte range. Last is inclusive, and is math.MaxInt64 for an open end.
+// With IsSuffix, the range is the final Last bytes.
+type ByteRange struct {
+	First, Last int64
+	IsSuffix    bool
+}
+
+// ResolveRange returns the selected bytes of an object of size bytes. A nil range selects all of them.
+func (byteRange *ByteRange) ResolveRange(size int64) (offset, length int64, isSatisfiable bool) {
+	switch {
+	case byteRange == nil:
+		return 0, size, true
+	case byteRange.IsSuffix:
+		length = min(byteRange.Last, size)
+		return size - length, length, length > 0
+	case byteRange.First >= size:
+		return 0, 0, false
+	default:
+		return byteRange.First, min(byteRange.Last, size-1) - byteRange.First + 1, true
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"math"
 
 	"restripe/internal/base/codec"
+	"restripe/internal/metadata/bucketmeta"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/table"
 )
@@ -37,7 +38,7 @@ type recountCursor struct {
 type recountStep struct {
 	cursorVersion uint64
 	next          recountCursor
-	versions      map[BucketID]BucketUsage
+	versions      map[bucketmeta.BucketID]BucketUsage
 	uploads       map[ContentAddress]BucketUsage
 }
 
@@ -63,7 +64,7 @@ func RecountUsage(ctx context.Context, leader *tablet.Leader, yield func() error
 		if err != nil || step == nil {
 			return err
 		}
-		if err := UpdateLocally(ctx, leader, "", step.addDifferences); err != nil {
+		if err := tablet.UpdateLocally(ctx, leader, "", step.addDifferences); err != nil {
 			return err
 		}
 	}
@@ -133,7 +134,7 @@ func (counter *recounter) planStep() (*recountStep, error) {
 	switch cursor.Phase {
 	case recountingUploads:
 		return step, compareUploads(counter, step, cursor, uploadTable, func(row table.Row[Upload]) ContentAddress {
-			return ContentAddress{ObjectAddress{BucketID(row.Key), row.Record.Key}, row.Record.ID}
+			return ContentAddress{ObjectAddress{bucketmeta.BucketID(row.Key), row.Record.Key}, row.Record.ID}
 		})
 	case recountingForeignUploads:
 		return step, compareUploads(
@@ -150,7 +151,7 @@ func (counter *recounter) planStep() (*recountStep, error) {
 }
 
 func (counter *recounter) compareBuckets(step *recountStep, start []byte) error {
-	step.versions = map[BucketID]BucketUsage{}
+	step.versions = map[bucketmeta.BucketID]BucketUsage{}
 	for {
 		id, err := counter.findBucket(start)
 		if err != nil || id == nil {
@@ -160,7 +161,7 @@ func (counter *recounter) compareBuckets(step *recountStep, start []byte) error 
 			step.next = recountCursor{Phase: recountingVersions, Start: id}
 			return nil
 		}
-		if step.versions[BucketID(id)], err = counter.compareVersions(BucketID(id)); err != nil {
+		if step.versions[bucketmeta.BucketID(id)], err = counter.compareVersions(bucketmeta.BucketID(id)); err != nil {
 			return err
 		}
 		if start = table.GetPrefixEnd(id); start == nil {
@@ -173,7 +174,7 @@ func (counter *recounter) compareBuckets(step *recountStep, start []byte) error 
 func (counter *recounter) findBucket(start []byte) (id []byte, err error) {
 	for _, prefix := range [][]byte{objectTable.NewKey(nil), historyTable.NewKey(nil), bucketUsageTable.NewKey(nil)} {
 		visit := func(key, _ []byte, _ uint64) (bool, error) {
-			if candidate := key[1:][:len(BucketID{})]; id == nil || bytes.Compare(candidate, id) < 0 {
+			if candidate := key[1:][:len(bucketmeta.BucketID{})]; id == nil || bytes.Compare(candidate, id) < 0 {
 				id = bytes.Clone(candidate)
 			}
 			return false, nil
@@ -191,7 +192,7 @@ type versionSize struct {
 	IsDeleteMarker bool  `cbor:"9,keyasint"`
 }
 
-func (counter *recounter) compareVersions(bucket BucketID) (difference BucketUsage, err error) {
+func (counter *recounter) compareVersions(bucket bucketmeta.BucketID) (difference BucketUsage, err error) {
 	for _, prefix := range [][]byte{objectTable.NewKey(bucket[:]), historyTable.NewKey(bucket[:])} {
 		err := counter.reader.Scan(prefix, table.GetPrefixEnd(prefix), func(_, value []byte, _ uint64) (bool, error) {
 			version, err := codec.Decode[versionSize](value)

@@ -6,6 +6,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"restripe/internal/base/codec"
+	"restripe/internal/metadata/bucketmeta"
 	"restripe/internal/metadata/lifecycle"
 	"restripe/internal/tablet"
 )
@@ -21,7 +22,7 @@ var decodedRules = newRuleCache(maxCachedRuleBytes)
 
 // ruleSetID needs no invalidation, because every change of a bucket's rules has a new configuration epoch.
 type ruleSetID struct {
-	bucket             BucketID
+	bucket             bucketmeta.BucketID
 	configurationEpoch uint64
 }
 

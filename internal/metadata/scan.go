@@ -5,35 +5,11 @@ import (
 
 	"restripe/internal/base/datakey"
 	"restripe/internal/base/errkind"
+	"restripe/internal/metadata/volumemeta"
+	"restripe/internal/shard"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/table"
 )
-
-// GetBucketNames maps the ID of every bucket to its name. It is a method of the root tablet.
-const GetBucketNames tablet.Method[Empty, map[BucketID]string] = "metadata.GetBucketNames"
-
-func getBucketNames(reader tablet.Reader, _ Empty) (map[BucketID]string, error) {
-	names := map[BucketID]string{}
-	return names, bucketTable.Scan(reader, table.Span{}, func(row table.Row[Bucket]) (bool, error) {
-		names[row.Record.ID] = row.Record.Name
-		return true, nil
-	})
-}
-
-// ListBucketRecords is a method of the root tablet. It returns a page of the buckets from a name on, without their
-// Configuration. Only the page after the last bucket is empty.
-const ListBucketRecords tablet.Method[string, []Bucket] = "metadata.ListBucketRecords"
-
-const bucketPageSize = 256
-
-func listBucketRecords(reader tablet.Reader, start string) (buckets []Bucket, err error) {
-	err = bucketTable.Scan(reader, table.Span{Start: []byte(start)}, func(row table.Row[Bucket]) (bool, error) {
-		row.Record.Configuration = Configuration{}
-		buckets = append(buckets, row.Record)
-		return len(buckets) < bucketPageSize, nil
-	})
-	return buckets, err
-}
 
 // VisitPieces passes every piece of object to visit, in order. list has the contract of ListPieces.
 func VisitPieces(object Object, list func(PieceRequest) ([]Piece, error), visit func(Piece) error) error {
@@ -81,10 +57,10 @@ func (reference ContentReference) VisitPieces(reader tablet.Reader, visit func(P
 		return version.Size, VisitLocalPieces(reader, version, visit)
 	}
 	parts, err := scanParts(reader, ListPartsRequest{ContentAddress: ContentAddress{Content: reference.Content}, Limit: math.MaxInt})
-	visitExtent := func(row table.Row[Extent]) (bool, error) { return true, visit(Piece{Extent: row.Record}) }
+	visitExtent := func(row table.Row[shard.Extent]) (bool, error) { return true, visit(Piece{Extent: row.Record}) }
 	for _, part := range parts {
 		size += part.Size
-		if err := extentTable.Scan(reader, table.Span{Prefix: newBodyKey(reference.Content, part.Body)}, visitExtent); err != nil {
+		if err := volumemeta.ExtentTable.Scan(reader, table.Span{Prefix: newBodyKey(reference.Content, part.Body)}, visitExtent); err != nil {
 			return size, err
 		}
 	}

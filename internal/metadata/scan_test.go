@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/metadata/bucketmeta"
 	"restripe/internal/tablet"
 )
 
@@ -27,7 +28,7 @@ func (f *fixture) scanContents(pageSize int, visit func(tablet.Reader, ScannedCo
 
 func TestScanVisitsEveryVersionOnceForAnyPageSize(t *testing.T) {
 	f := newFixture(t)
-	f.configureBucket(Configuration{Versioning: VersioningEnabled})
+	f.configureBucket(bucketmeta.Configuration{Versioning: bucketmeta.VersioningEnabled})
 	var expected []string
 	for key, versionCount := range slices.All([]int{2, 1, contentBufferSize + 2}) {
 		name := []string{"a", "a\x00", "b"}[key]
@@ -49,7 +50,7 @@ func TestScanVisitsEveryVersionOnceForAnyPageSize(t *testing.T) {
 
 func TestScanVisitsAVersionThatBecomesCurrentOrNoncurrentOnce(t *testing.T) {
 	f := newFixture(t)
-	f.configureBucket(Configuration{Versioning: VersioningEnabled})
+	f.configureBucket(bucketmeta.Configuration{Versioning: bucketmeta.VersioningEnabled})
 	older, newer := f.requireVersion("a", Object{}), f.requireVersion("a", Object{})
 	overwritten, last := f.requireVersion("b", Object{}), f.requireVersion("c", Object{})
 	var visited []VersionID

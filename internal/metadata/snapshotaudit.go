@@ -6,6 +6,9 @@ import (
 
 	"restripe/internal/base/codec"
 	"restripe/internal/base/errkind"
+	"restripe/internal/metadata/bucketmeta"
+	"restripe/internal/metadata/keyspace"
+	"restripe/internal/metadata/suspension"
 	"restripe/internal/tablet"
 )
 
@@ -16,9 +19,9 @@ import (
 // pending record since before the backup, and each decision on it is still in an outbox.
 type TabletAudit struct {
 	id      tablet.ID
-	buckets map[BucketID]*Bucket
+	buckets map[bucketmeta.BucketID]*bucketmeta.Bucket
 	// hasMarker holds those of buckets that have had a transfer.
-	hasMarker map[BucketID]bool
+	hasMarker map[bucketmeta.BucketID]bool
 	// uncommittable holds the bodies that have not been handed over, and the foreign uploads without an assembly.
 	// preparedFences holds the only fence with which each other foreign upload can have been committed.
 	uncommittable  map[ContentID]bool
@@ -30,9 +33,9 @@ type TabletAudit struct {
 }
 
 // NewTabletAudit takes the buckets of the root's snapshot.
-func NewTabletAudit(id tablet.ID, buckets map[BucketID]*Bucket) *TabletAudit {
+func NewTabletAudit(id tablet.ID, buckets map[bucketmeta.BucketID]*bucketmeta.Bucket) *TabletAudit {
 	return &TabletAudit{
-		id: id, buckets: buckets, hasMarker: map[BucketID]bool{}, uncommittable: map[ContentID]bool{},
+		id: id, buckets: buckets, hasMarker: map[bucketmeta.BucketID]bool{}, uncommittable: map[ContentID]bool{},
 		preparedFences: map[ContentID]int64{}, commits: map[tablet.ID][]message{}, referenced: map[ContentID]bool{},
 	}
 }
@@ -82,7 +85,7 @@ func (audit *TabletAudit) addMessage(home tablet.ID, decision message) {
 
 func (audit *TabletAudit) addMarker(record tablet.Record) error {
 	row, _, err := markerTable.ParseRecord(record)
-	bucket := audit.buckets[BucketID(row.Key)]
+	bucket := audit.buckets[bucketmeta.BucketID(row.Key)]
 	if err != nil || bucket == nil {
 		return err
 	}
@@ -92,13 +95,13 @@ func (audit *TabletAudit) addMarker(record tablet.Record) error {
 	directory, excluded := bucket.GetDirectory(), row.Record.Excluded
 	// The marker of an earlier release has no slots before its first batch.
 	if slots := directory.Ranges[0].GetSlots(audit.id); excluded == "" && slots != "" {
-		excluded = allKeys.setMembership(Region{Slots: slots}, false)
+		excluded = keyspace.AllKeys.SetMembership(keyspace.Region{Slots: slots}, false)
 	}
 	for start := ""; ; {
-		index := directory.findRange(start)
-		excludedSlots, end := excluded.locateKey(start)
-		keys := directory.GetKeys(index).Intersect(KeyRange{start, end})
-		if AllSlots.removeSlots(excludedSlots) != directory.Ranges[index].GetSlots(audit.id) {
+		index := directory.FindRange(start)
+		excludedSlots, end := excluded.LocateKey(start)
+		keys := directory.GetKeys(index).Intersect(keyspace.KeyRange{Start: start, End: end})
+		if keyspace.AllSlots.RemoveSlots(excludedSlots) != directory.Ranges[index].GetSlots(audit.id) {
 			return errkind.Corrupt.Errorf(
 				"tablet %d and the root disagree on the owner of the keys %s of bucket %q", audit.id, keys, bucket.Name)
 		}
@@ -117,7 +120,7 @@ type SnapshotAudit struct {
 }
 
 // CompareSnapshots takes the audits of all object tablets. It fails unless each key has exactly one owner.
-func CompareSnapshots(buckets map[BucketID]*Bucket, audits map[tablet.ID]*TabletAudit) (SnapshotAudit, error) {
+func CompareSnapshots(buckets map[bucketmeta.BucketID]*bucketmeta.Bucket, audits map[tablet.ID]*TabletAudit) (SnapshotAudit, error) {
 	for _, bucket := range buckets {
 		// A bucket that was created during the backup can lack its markers, and has had no transfer.
 		for _, id := range bucket.Tablets {
@@ -153,7 +156,7 @@ func (audit *TabletAudit) precedesCommit(decision message) bool {
 // ResolveRecord returns what a restore stores for a record of any tablet. A nil key stores nothing.
 func (audit SnapshotAudit) ResolveRecord(record tablet.Record) tablet.Record {
 	switch {
-	case IsSuspensionKey(record.Key):
+	case suspension.IsRecordKey(record.Key):
 		return tablet.Record{}
 	case pendingTable.HasKey(record.Key) && audit.orphans[ContentID(record.Key[1:])]:
 		return newGarbageRecord(ContentID(record.Key[1:]))

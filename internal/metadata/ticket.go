@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"restripe/internal/base/errkind"
+	"restripe/internal/metadata/bucketmeta"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/table"
 )
@@ -92,8 +93,8 @@ func expireTickets(ctx context.Context, leader *tablet.Leader, leaseCutoff time.
 		if leaseCutoff.IsZero() || leaseCutoff.Sub(ticket.CreatedAt).Abs() < LeaseDuration {
 			return false, nil
 		}
-		bucket, _, err := markerTable.Get(reader, key[:len(BucketID{})])
+		bucket, _, err := markerTable.Get(reader, key[:len(bucketmeta.BucketID{})])
 		return bucket.ownsKey(parseObjectKey(key)), err
 	}
-	return expireRecords(ctx, leader, ticketTable, isExpired, discardTicket)
+	return table.ExpireRecords(ctx, leader, ticketTable, isExpired, discardTicket)
 }

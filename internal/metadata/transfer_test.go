@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/base/errkind"
+	"restripe/internal/metadata/bucketmeta"
+	"restripe/internal/metadata/keyspace"
 	"restripe/internal/metadata/lifecycle"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/tablettest"
@@ -28,12 +30,12 @@ func (f *fixture) startDestination(request MarkerRequest) *fixture {
 	return destination
 }
 
-func (f *fixture) newBatchRequest(number uint64, keys KeyRange) BatchRequest {
-	return BatchRequest{BatchID: BatchID{f.bucket, number}, Remaining: Region{keys, AllSlots}, InitialSlots: AllSlots}
+func (f *fixture) newBatchRequest(number uint64, keys keyspace.KeyRange) BatchRequest {
+	return BatchRequest{BatchID: BatchID{f.bucket, number}, Remaining: keyspace.Region{Keys: keys, Slots: keyspace.AllSlots}, InitialSlots: keyspace.AllSlots}
 }
 
 // sendChunks returns the chunks of a batch without delivering them.
-func (f *fixture) sendChunks(number uint64, keys KeyRange) ([]Chunk, error) {
+func (f *fixture) sendChunks(number uint64, keys keyspace.KeyRange) ([]Chunk, error) {
 	return f.sendBatch(f.newBatchRequest(number, keys))
 }
 
@@ -87,7 +89,7 @@ func (f *fixture) requireKeyMoved(key string) {
 
 func TestBatchHasOneOwnerAndIgnoresLateMessages(t *testing.T) {
 	source := newFixture(t)
-	destination, keys := source.startDestination(MarkerRequest{}), KeyRange{"b", "d"}
+	destination, keys := source.startDestination(MarkerRequest{}), keyspace.KeyRange{Start: "b", End: "d"}
 	for _, key := range []string{"a", "b", "c", "d"} {
 		source.addVersions(key, 1)
 	}
@@ -131,7 +133,7 @@ func TestBatchHasOneOwnerAndIgnoresLateMessages(t *testing.T) {
 func TestLatePreparationLeavesAllKeysWithTheirOwner(t *testing.T) {
 	source := newFixture(t)
 	destination := source.startDestination(MarkerRequest{})
-	chunks, err := source.sendChunks(1, KeyRange{})
+	chunks, err := source.sendChunks(1, keyspace.KeyRange{})
 	require.NoError(t, err)
 	destination.importChunks(chunks...)
 	destination.requireUpdate(func(transaction *tablet.Transaction) error {
@@ -149,11 +151,11 @@ func TestBatchesAreBounded(t *testing.T) {
 		}
 		return nil
 	})
-	chunks, err := source.sendChunks(1, KeyRange{})
+	chunks, err := source.sendChunks(1, keyspace.KeyRange{})
 	require.NoError(t, err)
 	require.Len(t, chunks, 1)
 	require.Len(t, chunks[0].Records, maxBatchRecords)
-	require.Equal(t, KeyRange{End: "005"}, chunks[0].Region.Keys)
+	require.Equal(t, keyspace.KeyRange{End: "005"}, chunks[0].Region.Keys)
 	_, err = source.getObject(fmt.Sprintf("%05d/suffix", maxBatchRecords))
 	require.NoError(t, err)
 }
@@ -168,28 +170,28 @@ func TestTailBatchBeginsAtTheLastObject(t *testing.T) {
 		objectTable.Put(transaction, newObjectKey(source.bucket, "old"), Object{ModifiedAt: cutoff.Add(-time.Second)})
 		return nil
 	})
-	request := source.newBatchRequest(1, KeyRange{Start: "log/00010"})
+	request := source.newBatchRequest(1, keyspace.KeyRange{Start: "log/00010"})
 	end, err := tablet.View(t.Context(), source.leader, func(reader tablet.Reader) (string, error) {
 		return FindOlderKey(reader, source.bucket, request.Remaining.Keys, cutoff)
 	})
 	require.NoError(t, err)
-	request.Remaining.Keys.End, request.Remaining.Slots, request.IsTail = end, AllSlots.SelectHalf(), true
+	request.Remaining.Keys.End, request.Remaining.Slots, request.IsTail = end, keyspace.AllSlots.SelectHalf(), true
 	chunks, err := source.sendBatch(request)
 	require.NoError(t, err)
-	require.Equal(t, Region{KeyRange{"log/00999", "old"}, "\xaa"}, chunks[0].Region)
+	require.Equal(t, keyspace.Region{Keys: keyspace.KeyRange{Start: "log/00999", End: "old"}, Slots: "\xaa"}, chunks[0].Region)
 }
 
 func TestFormerOwnerKeepsNoLifecycleRules(t *testing.T) {
 	source := newFixture(t)
-	configuration := Configuration{Lifecycle: modelRules}
+	configuration := bucketmeta.Configuration{Lifecycle: modelRules}
 	source.applyMarkerAction(ConfigureMarker, 1, configuration)
-	_, err := source.sendChunks(1, KeyRange{})
+	_, err := source.sendChunks(1, keyspace.KeyRange{})
 	require.NoError(t, err)
-	state := TransferState{Bucket{ID: source.bucket, Directory: NewDirectory(2)}, Transfer{Source: 1, BatchNumber: 1}}
-	request := state.NewBatchDeletion()
+	state := bucketmeta.TransferState{Bucket: bucketmeta.Bucket{ID: source.bucket, Directory: bucketmeta.NewDirectory(2)}, Transfer: bucketmeta.Transfer{Source: 1, BatchNumber: 1}}
+	request := NewBatchDeletion(state)
 	// A transfer to the source may have prepared its marker already.
-	state.Bucket.Directory.Transfers = []Transfer{{Destination: 1}}
-	require.False(t, state.NewBatchDeletion().IsLeaving)
+	state.Bucket.Directory.Transfers = []bucketmeta.Transfer{{Destination: 1}}
+	require.False(t, NewBatchDeletion(state).IsLeaving)
 	_, err = serveDeleteBatch(t.Context(), source.leader, tablet.RequestID{}, request)
 	require.NoError(t, err)
 	require.Empty(t, listRows(t, source.takeSnapshot(), lifecycleTable))
@@ -198,16 +200,16 @@ func TestFormerOwnerKeepsNoLifecycleRules(t *testing.T) {
 
 func TestKeyWithManyVersionsChangesOwnerWithLastChunk(t *testing.T) {
 	source := newFixture(t)
-	versioned := Configuration{Versioning: VersioningEnabled}
+	versioned := bucketmeta.Configuration{Versioning: bucketmeta.VersioningEnabled}
 	source.configureBucket(versioned)
 	source.addVersions("key", maxChunkRecords+10)
 	expected := source.listAllVersions()
-	chunks, err := source.sendChunks(1, KeyRange{Start: "key"})
+	chunks, err := source.sendChunks(1, keyspace.KeyRange{Start: "key"})
 	require.NoError(t, err)
 	require.Len(t, chunks, 2)
 
 	destination := source.startDestination(MarkerRequest{})
-	require.ErrorIs(t, ImportChunk(t.Context(), destination.leader, chunks[0]), ErrBucketFrozen)
+	require.ErrorIs(t, ImportChunk(t.Context(), destination.leader, chunks[0]), bucketmeta.ErrBucketFrozen)
 	destination.applyMarkerAction(ConfigureMarker, chunks[0].ConfigurationEpoch, versioned)
 	destination.importChunks(chunks[0], chunks[0])
 	destination.requireKeyMoved("key")
@@ -222,13 +224,13 @@ func TestKeyWithManyVersionsChangesOwnerWithLastChunk(t *testing.T) {
 
 func TestLifecycleExpiresKeysAtTheirOwnerOnly(t *testing.T) {
 	source := newFixture(t)
-	configuration := Configuration{
+	configuration := bucketmeta.Configuration{
 		Lifecycle: lifecycle.Rules{{Status: "Enabled", Expiration: &lifecycle.Expiration{Days: new(1)}}},
 	}
 	source.configureBucket(configuration)
 	source.putObject("key", 100)
 	destination := source.startDestination(MarkerRequest{Configuration: configuration, ConfigurationEpoch: 1 << 62})
-	chunks, err := source.sendChunks(1, KeyRange{})
+	chunks, err := source.sendChunks(1, keyspace.KeyRange{})
 	require.NoError(t, err)
 	now := time.Now().AddDate(0, 0, 3)
 	applyRules := func(f *fixture) {

@@ -6,6 +6,8 @@ import (
 	"context"
 	"slices"
 
+	"restripe/internal/metadata/bucketmeta"
+	"restripe/internal/metadata/keyspace"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/routing"
 )
@@ -17,10 +19,10 @@ const prepareDestination tablet.Method[destinationRequest, Empty] = "metadata.Pr
 type destinationRequest struct {
 	MarkerRequest
 	// InitialSlots is the argument of marker.limitToSlots.
-	InitialSlots SlotSet
+	InitialSlots keyspace.SlotSet
 }
 
-func (state TransferState) newDestinationRequest() destinationRequest {
+func newDestinationRequest(state bucketmeta.TransferState) destinationRequest {
 	bucket := state.Bucket
 	return destinationRequest{
 		MarkerRequest: MarkerRequest{
@@ -33,11 +35,11 @@ func (state TransferState) newDestinationRequest() destinationRequest {
 
 // PrepareDestination precedes each BeginBatch. It fails with errkind.NoSpace if the destination may not grow. Keys thus
 // stop being served only just after their destination has answered.
-func PrepareDestination(ctx context.Context, router *routing.Router, state TransferState) error {
-	if err := state.checkBatchAllowed(); err != nil {
+func PrepareDestination(ctx context.Context, router *routing.Router, state bucketmeta.TransferState) error {
+	if err := state.CheckBatchAllowed(); err != nil {
 		return err
 	}
-	_, err := prepareDestination.Call(ctx, router, state.Transfer.Destination, state.newDestinationRequest())
+	_, err := prepareDestination.Call(ctx, router, state.Transfer.Destination, newDestinationRequest(state))
 	return err
 }
 
@@ -45,7 +47,7 @@ func PrepareDestination(ctx context.Context, router *routing.Router, state Trans
 func servePrepareDestination(
 	ctx context.Context, leader *tablet.Leader, _ tablet.RequestID, request destinationRequest,
 ) (Empty, error) {
-	return Empty{}, UpdateLocally(ctx, leader, request.getLockKey(), func(transaction *tablet.Transaction) error {
+	return Empty{}, tablet.UpdateLocally(ctx, leader, request.getLockKey(), func(transaction *tablet.Transaction) error {
 		return cmp.Or(transaction.CheckSpace(), prepareMarker(transaction, request))
 	})
 }
@@ -54,7 +56,7 @@ func prepareMarker(transaction *tablet.Transaction, request destinationRequest) 
 	stored, exists, err := markerTable.Get(transaction, request.Bucket[:])
 	next := stored
 	if !exists {
-		next.Excluded = allKeys
+		next.Excluded = keyspace.AllKeys
 	}
 	err = cmp.Or(err, next.limitToSlots(transaction, request.Bucket, request.InitialSlots))
 	switch rules := request.Configuration.Lifecycle; {
@@ -75,7 +77,7 @@ func prepareMarker(transaction *tablet.Transaction, request destinationRequest) 
 // Chunk holds the next records of a batch, in the order of their tablet keys.
 type Chunk struct {
 	BatchID
-	Region Region
+	Region keyspace.Region
 	// ConfigurationEpoch is that of the source's marker.
 	ConfigurationEpoch uint64
 	Records            []tablet.Record
@@ -85,7 +87,7 @@ type Chunk struct {
 // ImportChunk stores the records that the tablet has not received yet. It owns the keys after the last chunk. A lack of
 // space is no reason to refuse, because the keys have no owner until then.
 func ImportChunk(ctx context.Context, leader *tablet.Leader, chunk Chunk) error {
-	return UpdateLocally(ctx, leader, chunk.getLockKey(), func(transaction *tablet.Transaction) error {
+	return tablet.UpdateLocally(ctx, leader, chunk.getLockKey(), func(transaction *tablet.Transaction) error {
 		return importChunk(transaction, chunk)
 	})
 }
@@ -125,7 +127,7 @@ func importChunk(transaction *tablet.Transaction, chunk Chunk) error {
 }
 
 // requestLifecyclePass covers the keys that have left their source before its pass, and arrive behind this tablet's.
-func requestLifecyclePass(transaction *tablet.Transaction, bucket BucketID) error {
+func requestLifecyclePass(transaction *tablet.Transaction, bucket bucketmeta.BucketID) error {
 	cursor, exists, err := cursorTable.Get(transaction, bucket[:])
 	if exists && !cursor.NeedsNextPass {
 		cursor.NeedsNextPass = true

@@ -11,7 +11,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/base/errkind"
+	"restripe/internal/metadata/bucketmeta"
+	"restripe/internal/metadata/keyspace"
 	"restripe/internal/metadata/lifecycle"
+	"restripe/internal/metadata/metadatatest"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/tablettest"
 )
@@ -28,7 +31,7 @@ type transferModel struct {
 	root    *fixture
 	tablets map[tablet.ID]*fixture
 	// records holds every state of the bucket's record, the current one last.
-	records []Bucket
+	records []bucketmeta.Bucket
 	// nextSteps holds the rest of each running step of the driver, by transfer number.
 	nextSteps    map[uint64]func()
 	lateMessages []func()
@@ -45,11 +48,11 @@ func newTransferModel(t *testing.T, seed uint64, eventCounts map[string]int) *tr
 		tablets: map[tablet.ID]*fixture{}, nextSteps: map[uint64]func(){}, etags: map[string]string{},
 		eventCounts: eventCounts,
 	}
-	bucket := Bucket{Name: "bucket", ID: BucketID{1}, Tablets: []tablet.ID{1, 2, 3, 4}[:max(1, seed%5)]}
+	bucket := bucketmeta.Bucket{Name: "bucket", ID: bucketmeta.BucketID{1}, Tablets: []tablet.ID{1, 2, 3, 4}[:max(1, seed%5)]}
 	bucket.Configuration.Lifecycle = modelRules
 	// The other seeds have the bucket of an earlier release.
 	if seed%5 == 0 {
-		bucket.Directory = NewDirectory(1)
+		bucket.Directory = bucketmeta.NewDirectory(1)
 	}
 	for index := range transferModelTabletCount {
 		m.tablets[tablet.ID(1+index)] = &fixture{t: t, leader: tablettest.StartLeader(t), bucket: bucket.ID}
@@ -59,23 +62,23 @@ func newTransferModel(t *testing.T, seed uint64, eventCounts map[string]int) *tr
 		m.tablets[id].applyMarkerAction(CreateMarker, 0, bucket.Configuration)
 	}
 	m.root.requireUpdate(func(transaction *tablet.Transaction) error {
-		RestoreBucket(transaction, bucket)
+		bucketmeta.RestoreBucket(transaction, bucket)
 		return nil
 	})
-	m.records = []Bucket{bucket}
+	m.records = []bucketmeta.Bucket{bucket}
 	return m
 }
 
-func (m *transferModel) getBucket() Bucket { return m.records[len(m.records)-1] }
+func (m *transferModel) getBucket() bucketmeta.Bucket { return m.records[len(m.records)-1] }
 
 // recordChange takes the result of a transaction of the root.
 func (m *transferModel) recordChange(err error) {
 	m.t.Helper()
-	if errors.Is(err, errkind.Conflict) || errors.Is(err, ErrTabletInBatch) {
+	if errors.Is(err, errkind.Conflict) || errors.Is(err, bucketmeta.ErrTabletInBatch) {
 		return
 	}
 	require.NoError(m.t, err)
-	bucket, err := runView(m.root, ReadBucket, "bucket")
+	bucket, err := runView(m.root, bucketmeta.ReadBucket, "bucket")
 	require.NoError(m.t, err)
 	m.records = append(m.records, bucket)
 }
@@ -100,34 +103,34 @@ func (m *transferModel) selectRecentIndex(count int) int {
 }
 
 func (m *transferModel) drawKey() string {
-	return fmt.Sprint(boundaryKeys[m.random.IntN(len(boundaryKeys))], m.random.IntN(3))
+	return fmt.Sprint(metadatatest.BoundaryKeys[m.random.IntN(len(metadatatest.BoundaryKeys))], m.random.IntN(3))
 }
 
 func (m *transferModel) beginTransfer() {
 	bucket := m.getBucket()
-	keys, shares := bucket.LocateKeys(boundaryKeys[m.random.IntN(len(boundaryKeys))])
-	request := TransferRequest{
+	keys, shares := bucket.LocateKeys(metadatatest.BoundaryKeys[m.random.IntN(len(metadatatest.BoundaryKeys))])
+	request := bucketmeta.TransferRequest{
 		Name: bucket.Name, ID: bucket.ID, Keys: keys, Slots: shares[m.random.IntN(len(shares))].Slots,
 		Destination: tablet.ID(1 + m.random.IntN(transferModelTabletCount)),
-		Reason:      []TransferReason{LoadSplit, TailSplit, Conversion}[m.random.IntN(3)],
+		Reason:      []bucketmeta.TransferReason{bucketmeta.LoadSplit, bucketmeta.TailSplit, bucketmeta.Conversion}[m.random.IntN(3)],
 	}
 	if len(bucket.Directory.Transfers) >= 3 {
 		return
 	}
-	if slices.Contains(boundaryKeys, keys.End) {
-		request.Keys = drawRange(m.random, keys)
+	if slices.Contains(metadatatest.BoundaryKeys, keys.End) {
+		request.Keys = metadatatest.DrawRange(m.random, keys)
 	}
 	switch half := request.Slots.SelectHalf(); {
-	case request.Reason == Conversion || maxSlotCount%request.Slots.getPeriod() != 0:
-		request.Slots, request.Reason = AllSlots, Conversion
+	case request.Reason == bucketmeta.Conversion || keyspace.MaxSlotCount%request.Slots.GetPeriod() != 0:
+		request.Slots, request.Reason = keyspace.AllSlots, bucketmeta.Conversion
 	case half != "" && m.random.IntN(2) == 0:
 		request.Slots = half
 	}
 	if m.collector != 0 {
-		request.Keys = bucket.GetDirectory().GetKeys(bucket.GetDirectory().findRange(keys.Start))
-		request.Slots, request.Reason, request.Destination = AllSlots, Conversion, m.collector
+		request.Keys = bucket.GetDirectory().GetKeys(bucket.GetDirectory().FindRange(keys.Start))
+		request.Slots, request.Reason, request.Destination = keyspace.AllSlots, bucketmeta.Conversion, m.collector
 	}
-	m.recordChange(applyUpdate(m.root, beginTransfer, request))
+	m.recordChange(applyUpdate(m.root, bucketmeta.ApplyTransferRequest, request))
 }
 
 // sendMessage runs deliver now, and possibly again at any later time.
@@ -143,35 +146,35 @@ func (m *transferModel) advanceTransfer() {
 	if len(transfers) == 0 {
 		return
 	}
-	state := TransferState{bucket, transfers[m.random.IntN(len(transfers))]}
+	state := bucketmeta.TransferState{Bucket: bucket, Transfer: transfers[m.random.IntN(len(transfers))]}
 	number := state.Transfer.Number
 	step := m.nextSteps[number]
 	delete(m.nextSteps, number)
 	switch {
 	case step != nil && m.random.IntN(10) > 0:
 		step()
-	case state.Transfer.Step == BeginningBatch:
+	case state.Transfer.Step == bucketmeta.BeginningBatch:
 		m.prepareBatch(state)
-	case state.Transfer.Step == SendingBatch:
+	case state.Transfer.Step == bucketmeta.SendingBatch:
 		m.sendBatch(state)
 	default:
 		m.deleteBatch(state)
 	}
 }
 
-func (m *transferModel) prepareBatch(state TransferState) {
-	if state.checkBatchAllowed() != nil {
+func (m *transferModel) prepareBatch(state bucketmeta.TransferState) {
+	if state.CheckBatchAllowed() != nil {
 		m.eventCounts["waiting batch"]++
 		return
 	}
 	m.sendMessage(func() {
 		m.tablets[state.Transfer.Destination].requireUpdate(func(transaction *tablet.Transaction) error {
-			return prepareMarker(transaction, state.newDestinationRequest())
+			return prepareMarker(transaction, newDestinationRequest(state))
 		})
 	})
 	m.nextSteps[state.Transfer.Number] = func() {
 		hasOpenBatch := m.getBucket().Directory.HasOpenBatch()
-		_, err := BeginBatch(m.t.Context(), m.root.leader, state, 1)
+		_, err := bucketmeta.BeginBatch(m.t.Context(), m.root.leader, state, 1)
 		m.recordChange(err)
 		if hasOpenBatch && err == nil {
 			m.eventCounts["concurrent batch"]++
@@ -179,8 +182,8 @@ func (m *transferModel) prepareBatch(state TransferState) {
 	}
 }
 
-func (m *transferModel) sendBatch(state TransferState) {
-	transfer, request := state.Transfer, state.NewBatchRequest()
+func (m *transferModel) sendBatch(state bucketmeta.TransferState) {
+	transfer, request := state.Transfer, NewBatchRequest(state)
 	// This stands for a full batch.
 	if end := m.drawKey(); end > request.Remaining.Keys.Start && request.Remaining.Keys.HasKey(end) {
 		request.Remaining.Keys.End = end
@@ -201,7 +204,7 @@ func (m *transferModel) sendBatch(state TransferState) {
 	firstCount := m.random.IntN(len(last.Records) + 1)
 	first.Records, first.IsLast, last.Records = last.Records[:firstCount], false, last.Records[firstCount:]
 	endBatch := func() {
-		_, err := EndBatch(m.t.Context(), m.root.leader, state, SentBatch{Region: last.Region})
+		_, err := bucketmeta.EndBatch(m.t.Context(), m.root.leader, state, bucketmeta.SentBatch{Region: last.Region})
 		m.recordChange(err)
 		m.listRange(m.getBucket(), last.Region.Keys.Start)
 		m.eventCounts[string(transfer.Reason)]++
@@ -215,8 +218,8 @@ func (m *transferModel) sendBatch(state TransferState) {
 	}
 }
 
-func (m *transferModel) deleteBatch(state TransferState) {
-	request := state.NewBatchDeletion()
+func (m *transferModel) deleteBatch(state bucketmeta.TransferState) {
+	request := NewBatchDeletion(state)
 	if request.IsLeaving {
 		m.eventCounts["former owner"]++
 	}
@@ -225,7 +228,7 @@ func (m *transferModel) deleteBatch(state TransferState) {
 		require.NoError(m.t, err)
 	})
 	m.nextSteps[state.Transfer.Number] = func() {
-		_, err := FinishBatch(m.t.Context(), m.root.leader, state)
+		_, err := bucketmeta.FinishBatch(m.t.Context(), m.root.leader, state)
 		m.recordChange(err)
 		if !m.getBucket().Directory.HasOpenBatch() {
 			m.requireConsistent()
@@ -234,24 +237,24 @@ func (m *transferModel) deleteBatch(state TransferState) {
 }
 
 // isRefusal requires that a later directory exists or will follow, because the gateway waits for one.
-func (m *transferModel) isRefusal(cached Bucket, region Region, id tablet.ID, err error) bool {
+func (m *transferModel) isRefusal(cached bucketmeta.Bucket, region keyspace.Region, id tablet.ID, err error) bool {
 	if !errors.Is(err, ErrKeyMoved) {
 		return false
 	}
 	directory := m.getBucket().Directory
-	isSending := slices.ContainsFunc(directory.Transfers, func(transfer Transfer) bool {
-		return transfer.Step == SendingBatch && transfer.hasTablet(id) && transfer.Region.overlapsRegion(region)
+	isSending := slices.ContainsFunc(directory.Transfers, func(transfer bucketmeta.Transfer) bool {
+		return transfer.Step == bucketmeta.SendingBatch && transfer.HasTablet(id) && transfer.Region.OverlapsRegion(region)
 	})
 	require.True(m.t, directory.Version > cached.Directory.Version || isSending)
 	m.eventCounts["refusal"]++
 	return true
 }
 
-func (m *transferModel) accessKey(cached Bucket, key string) {
+func (m *transferModel) accessKey(cached bucketmeta.Bucket, key string) {
 	id := cached.SelectTablet(key)
 	owner := m.tablets[id]
 	response, err := runView(owner, getObject, GetRequest{ObjectAddress: ObjectAddress{cached.ID, key}})
-	if m.isRefusal(cached, Region{newPrefixRange(key), AllSlots}, id, err) {
+	if m.isRefusal(cached, keyspace.Region{Keys: keyspace.NewPrefixRange(key), Slots: keyspace.AllSlots}, id, err) {
 		_, err = owner.putVersion(key, Object{})
 		require.ErrorIs(m.t, err, ErrKeyMoved)
 		return
@@ -269,7 +272,7 @@ func (m *transferModel) accessKey(cached Bucket, key string) {
 }
 
 // listRange does what a gateway does, while the transfers advance between its calls.
-func (m *transferModel) listRange(cached Bucket, start string) {
+func (m *transferModel) listRange(cached bucketmeta.Bucket, start string) {
 	keys, shares := cached.LocateKeys(start)
 	listed := map[string]string{}
 	for _, share := range shares {
@@ -281,7 +284,7 @@ func (m *transferModel) listRange(cached Bucket, start string) {
 				err = errKeyMoved
 			}
 		}
-		if m.isRefusal(cached, Region{keys, AllSlots}, share.Tablet, err) {
+		if m.isRefusal(cached, keyspace.Region{Keys: keys, Slots: keyspace.AllSlots}, share.Tablet, err) {
 			return
 		}
 		require.NoError(m.t, err)
@@ -298,7 +301,7 @@ func (m *transferModel) listRange(cached Bucket, start string) {
 // requireConsistent runs while no batch is open.
 func (m *transferModel) requireConsistent() {
 	bucket, stored := m.getBucket(), map[string]string{}
-	audits, buckets := map[tablet.ID]*TabletAudit{}, map[BucketID]*Bucket{bucket.ID: &bucket}
+	audits, buckets := map[tablet.ID]*TabletAudit{}, map[bucketmeta.BucketID]*bucketmeta.Bucket{bucket.ID: &bucket}
 	var versionCount int64
 	for id, f := range m.tablets {
 		records := f.takeSnapshot()

@@ -4,8 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"slices"
 
 	"restripe/internal/base/errkind"
+	"restripe/internal/metadata/bucketmeta"
+	"restripe/internal/metadata/keyspace"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/table"
 )
@@ -25,7 +28,7 @@ const DeleteBatch tablet.Method[BatchDeletion, Empty] = "metadata.DeleteBatch"
 
 // BatchID names a batch. The numbers of a bucket's batches ascend, and a tablet is in one of them at a time.
 type BatchID struct {
-	Bucket BucketID
+	Bucket bucketmeta.BucketID
 	Number uint64
 }
 
@@ -39,8 +42,8 @@ func (id BatchID) isFinished(reader tablet.Reader) (bool, error) {
 
 // outgoingBatch is the source's record of the keys that it has excluded, and whose records it has not deleted yet.
 type outgoingBatch struct {
-	Number uint64 `cbor:"1,keyasint"`
-	Region Region `cbor:"2,keyasint"`
+	Number uint64          `cbor:"1,keyasint"`
+	Region keyspace.Region `cbor:"2,keyasint"`
 	// ConfigurationEpoch is that of the marker under which the last of the records can have been written.
 	ConfigurationEpoch uint64 `cbor:"3,keyasint,omitempty"`
 }
@@ -48,20 +51,14 @@ type outgoingBatch struct {
 // BatchRequest asks a source for its next batch.
 type BatchRequest struct {
 	BatchID
-	Remaining Region
+	Remaining keyspace.Region
 	// IsTail selects the keys from the last object of Remaining on, and not its first keys.
 	IsTail bool
 	// InitialSlots is the argument of marker.limitToSlots.
-	InitialSlots SlotSet
+	InitialSlots keyspace.SlotSet
 }
 
-// SentBatch describes a batch that its destination owns.
-type SentBatch struct {
-	Region      Region
-	RecordCount int64
-}
-
-func (request BatchRequest) selectRegion(reader tablet.Reader) (region Region, err error) {
+func (request BatchRequest) selectRegion(reader tablet.Reader) (region keyspace.Region, err error) {
 	region = request.Remaining
 	if request.IsTail {
 		if region.Keys, err = selectTail(reader, request.Bucket, region.Keys); err != nil {
@@ -75,11 +72,11 @@ func (request BatchRequest) selectRegion(reader tablet.Reader) (region Region, e
 // SendBatch gives up some of the remaining keys, and passes their records to send. A repetition passes the same.
 func SendBatch(
 	ctx context.Context, leader *tablet.Leader, request BatchRequest, send func(Chunk) error,
-) (SentBatch, error) {
+) (bucketmeta.SentBatch, error) {
 	// The selection is no condition of the transaction, which writes to these keys could otherwise starve.
 	region, err := tablet.ViewUnconfirmed(leader, request.selectRegion)
 	if err != nil {
-		return SentBatch{}, err
+		return bucketmeta.SentBatch{}, err
 	}
 	id := request.BatchID
 	exclude := func(transaction *tablet.Transaction) (outgoingBatch, error) {
@@ -87,9 +84,9 @@ func SendBatch(
 	}
 	batch, err := tablet.Update(ctx, leader, tablet.RequestID{}, id.getLockKey(), exclude)
 	if err != nil {
-		return SentBatch{}, err
+		return bucketmeta.SentBatch{}, err
 	}
-	sent := SentBatch{Region: batch.Region}
+	sent := bucketmeta.SentBatch{Region: batch.Region}
 	chunk := Chunk{BatchID: id, Region: batch.Region, ConfigurationEpoch: batch.ConfigurationEpoch}
 	for cursor := []byte(nil); !chunk.IsLast; {
 		// The records no longer change, so this read needs no confirmation.
@@ -114,7 +111,7 @@ func SendBatch(
 	return sent, nil
 }
 
-func excludeBatch(transaction *tablet.Transaction, request BatchRequest, region Region) (outgoingBatch, error) {
+func excludeBatch(transaction *tablet.Transaction, request BatchRequest, region keyspace.Region) (outgoingBatch, error) {
 	id := request.BatchID
 	batch, isOpen, err := outgoingTable.Get(transaction, id.Bucket[:])
 	if err != nil || isOpen && batch.Number == id.Number {
@@ -143,7 +140,7 @@ func excludeBatch(transaction *tablet.Transaction, request BatchRequest, region 
 
 // selectLeadingKeys returns the first of keys, up to where a key table has more than recordLimit records or
 // maxBatchBytes. recordLimit must be positive. The result is not empty.
-func selectLeadingKeys(reader tablet.Reader, bucket BucketID, keys KeyRange, recordLimit int) (KeyRange, error) {
+func selectLeadingKeys(reader tablet.Reader, bucket bucketmeta.BucketID, keys keyspace.KeyRange, recordLimit int) (keyspace.KeyRange, error) {
 	for _, prefix := range keyTables {
 		recordCount, byteCount := 0, 0
 		var previous []byte
@@ -180,10 +177,10 @@ func shortenBoundary(previous, next string) string {
 
 // scanKeyTable visits the records of keys whose tablet key is greater than cursor. Each is valid during its visit.
 func scanKeyTable(
-	reader tablet.Reader, prefix byte, bucket BucketID, keys KeyRange, cursor []byte,
+	reader tablet.Reader, prefix byte, bucket bucketmeta.BucketID, keys keyspace.KeyRange, cursor []byte,
 	visit func(tablet.Record) (more bool),
 ) error {
-	start, end := keys.encodeBounds(bucket)
+	start, end := encodeBounds(keys, bucket)
 	start, end = table.Table[Empty](prefix).NewKey(start), table.Table[Empty](prefix).NewKey(end)
 	if bytes.Compare(cursor, start) >= 0 {
 		start = append(bytes.Clone(cursor), 0)
@@ -198,13 +195,13 @@ func scanKeyTable(
 
 // readChunk returns the next records of region after cursor, in the order of their tablet keys.
 func readChunk(
-	reader tablet.Reader, bucket BucketID, region Region, cursor []byte,
+	reader tablet.Reader, bucket bucketmeta.BucketID, region keyspace.Region, cursor []byte,
 ) (records []tablet.Record, isLast bool, err error) {
 	byteCount := 0
 	isLast = true
 	for _, prefix := range keyTables {
 		err := scanKeyTable(reader, prefix, bucket, region.Keys, cursor, func(record tablet.Record) bool {
-			if !region.Slots.hasKey(parseObjectKey(record.Key[1:])) {
+			if !region.Slots.HasKey(parseObjectKey(record.Key[1:])) {
 				return true
 			}
 			if isLast = len(records) < maxChunkRecords && byteCount < maxChunkBytes; isLast {
@@ -289,9 +286,9 @@ func (request BatchDeletion) deleteChunk(transaction *tablet.Transaction, chunk 
 }
 
 // removeUnusedRules leaves a former owner only its marker and its last batch number. prepareMarker undoes it.
-func removeUnusedRules(transaction *tablet.Transaction, id BucketID) error {
+func removeUnusedRules(transaction *tablet.Transaction, id bucketmeta.BucketID) error {
 	bucket, _, err := markerTable.Get(transaction, id[:])
-	if bucket.HasLifecycle && bucket.Excluded == allKeys {
+	if bucket.HasLifecycle && bucket.Excluded == keyspace.AllKeys {
 		bucket.HasLifecycle = false
 		markerTable.Put(transaction, id[:], bucket)
 		removeLifecycle(transaction, id)
@@ -301,7 +298,7 @@ func removeUnusedRules(transaction *tablet.Transaction, id BucketID) error {
 
 // countTransferredRecords takes a factor of 1 for inserted records, and -1 for deleted ones.
 func countTransferredRecords(
-	transaction *tablet.Transaction, bucket BucketID, records []tablet.Record, factor int64,
+	transaction *tablet.Transaction, bucket bucketmeta.BucketID, records []tablet.Record, factor int64,
 ) error {
 	var change BucketUsage
 	for _, record := range records {
@@ -317,4 +314,24 @@ func countTransferredRecords(
 	}
 	addTransferredUsage(transaction, bucket, change)
 	return nil
+}
+
+// NewBatchRequest takes a transfer that is SendingBatch.
+func NewBatchRequest(state bucketmeta.TransferState) BatchRequest {
+	directory, transfer := state.Bucket.Directory, state.Transfer
+	return BatchRequest{
+		BatchID:   BatchID{state.Bucket.ID, transfer.BatchNumber},
+		Remaining: directory.FindFirstRegion(transfer.Region, transfer.Source), IsTail: transfer.Reason == bucketmeta.TailSplit,
+		InitialSlots: directory.Ranges[0].GetSlots(transfer.Source),
+	}
+}
+
+// NewBatchDeletion takes a transfer that is DeletingBatch. A transfer to its source that begins later prepares the
+// marker only after this batch, so no owner of a key lacks the lifecycle rules.
+func NewBatchDeletion(state bucketmeta.TransferState) BatchDeletion {
+	directory, source := state.Bucket.Directory, state.Transfer.Source
+	isOwner := len(directory.ListRegions(source)) > 0
+	isDestination := slices.ContainsFunc(
+		directory.Transfers, func(other bucketmeta.Transfer) bool { return other.Destination == source })
+	return BatchDeletion{BatchID{state.Bucket.ID, state.Transfer.BatchNumber}, !isOwner && !isDestination}
 }

@@ -9,6 +9,8 @@ import (
 
 	"restripe/internal/base/datakey"
 	"restripe/internal/base/errkind"
+	"restripe/internal/metadata/bucketmeta"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/table"
 )
@@ -68,7 +70,7 @@ func createUpload(transaction *tablet.Transaction, request CreateUploadRequest) 
 	}
 	uploadTable.Put(transaction, ContentAddress{request.ObjectAddress, upload.ID}.getUploadKey(), upload)
 	bucket, err := getUnfrozenMarker(transaction, request.Bucket)
-	return upload, cmp.Or(bucket.requireKey(request.Key), err, bucket.ObjectLock.checkAttributes(request.Attributes),
+	return upload, cmp.Or(bucket.requireKey(request.Key), err, checkAttributes(bucket.ObjectLock, request.Attributes),
 		bucket.checkDefaultEncryption(request.IfDefaultEncryption))
 }
 
@@ -94,7 +96,7 @@ func commitPart(transaction *tablet.Transaction, request CommitPartRequest) (tim
 	change := BucketUsage{PartBytes: request.Part.Size - previous.Size, PartCount: 1}
 	if exists {
 		change.PartCount = 0
-		enqueueGarbage(transaction, newBodyKey(request.Content, previous.Body))
+		volumemeta.EnqueueGarbage(transaction, newBodyKey(request.Content, previous.Body))
 	}
 	addPartUsage(transaction, request.Bucket, request.Content, change)
 	partTable.Put(transaction, key, request.Part)
@@ -119,7 +121,7 @@ type CompleteUploadRequest struct {
 	Completion
 }
 
-func (isGone GoneExtentCheck) completeUpload(transaction *tablet.Transaction, request CompleteUploadRequest) (Object, error) {
+func (isGone UnreadableExtentCheck) completeUpload(transaction *tablet.Transaction, request CompleteUploadRequest) (Object, error) {
 	upload, err := getUpload(transaction, request.ContentAddress)
 	switch {
 	case errors.Is(err, ErrNoSuchUpload):
@@ -142,7 +144,7 @@ func (isGone GoneExtentCheck) completeUpload(transaction *tablet.Transaction, re
 
 // assembleObject checks the selected parts, and adds a segment that locates each by object offset. It returns the fields
 // of the version that depend on them.
-func (isGone GoneExtentCheck) assembleObject(
+func (isGone UnreadableExtentCheck) assembleObject(
 	transaction *tablet.Transaction, request CompleteUploadRequest, scheme ChecksumScheme,
 ) (object Object, parts partDivision, err error) {
 	object = Object{Content: request.Content, PartCount: len(request.Parts)}
@@ -199,7 +201,7 @@ func (parts partDivision) listCompletedParts() []Part {
 // renumberParts replaces the records of the upload with those of the completed object, and discards the unused parts.
 func (parts partDivision) renumberParts(transaction *tablet.Transaction, content ContentID) {
 	for _, part := range parts.unused {
-		enqueueGarbage(transaction, newBodyKey(content, part.Body))
+		volumemeta.EnqueueGarbage(transaction, newBodyKey(content, part.Body))
 	}
 	for _, part := range slices.Concat(parts.selected, parts.unused) {
 		if part.Number > len(parts.selected) {
@@ -220,8 +222,8 @@ func abortUpload(transaction *tablet.Transaction, address ContentAddress) (Empty
 func discardUpload(transaction *tablet.Transaction, row table.Row[Upload]) {
 	uploadTable.Delete(transaction, row.Key)
 	if upload := row.Record; upload.Home == 0 {
-		enqueueGarbage(transaction, upload.ID[:])
-		deletePartUsage(transaction, BucketID(row.Key), upload.ID)
+		volumemeta.EnqueueGarbage(transaction, upload.ID[:])
+		deletePartUsage(transaction, bucketmeta.BucketID(row.Key), upload.ID)
 	} else {
 		enqueueUploadEnd(transaction, upload.Home, message{Kind: abortMessage, Content: upload.ID})
 	}
@@ -243,7 +245,7 @@ type PartPage struct {
 	Home tablet.ID `cbor:",omitempty"`
 }
 
-func (isGone GoneExtentCheck) listParts(reader tablet.Reader, request ListPartsRequest) (PartPage, error) {
+func (isGone UnreadableExtentCheck) listParts(reader tablet.Reader, request ListPartsRequest) (PartPage, error) {
 	if err := requireOwnedKey(reader, request.ObjectAddress); err != nil {
 		return PartPage{}, err
 	}
@@ -256,7 +258,7 @@ func (isGone GoneExtentCheck) listParts(reader tablet.Reader, request ListPartsR
 	return page, err
 }
 
-func (isGone GoneExtentCheck) readPartPage(reader tablet.Reader, request ListPartsRequest) (PartPage, error) {
+func (isGone UnreadableExtentCheck) readPartPage(reader tablet.Reader, request ListPartsRequest) (PartPage, error) {
 	limit := request.Limit
 	request.Limit++
 	parts, err := scanFilteredParts(reader, request, newLostPartFinder(reader, request.Content, isGone).isPartLost)

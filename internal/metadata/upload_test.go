@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/base/errkind"
+	"restripe/internal/metadata/bucketmeta"
 	"restripe/internal/shard"
 )
 
@@ -111,7 +112,7 @@ func TestPiecePagesCoverEveryRange(t *testing.T) {
 		for _, start := range []int64{rowOffset, rowOffset + length - 1} {
 			pieces, err := runView(f, listPieces, object.NewPieceRequest(start, object.Size))
 			require.NoError(t, err)
-			require.Equal(t, Extent{Volume: f.volume, Block: rowBlock, Length: length}, pieces[0].Extent)
+			require.Equal(t, shard.Extent{Volume: f.volume, Block: rowBlock, Length: length}, pieces[0].Extent)
 			end := rowOffset
 			for _, piece := range pieces {
 				require.Equal(t, end, piece.Offset)
@@ -130,7 +131,7 @@ func TestPiecePagesCoverEveryRange(t *testing.T) {
 
 func TestDeleteMarkerIsNoCompletedUpload(t *testing.T) {
 	f := newFixture(t)
-	f.configureBucket(Configuration{Versioning: VersioningEnabled})
+	f.configureBucket(bucketmeta.Configuration{Versioning: bucketmeta.VersioningEnabled})
 	f.deleteKeys("key")
 	// A delete marker has the zero content ID and no ETag, and an invalid part ETag yields no ETag either.
 	_, err := f.completeUpload(ContentAddress{ObjectAddress: ObjectAddress{f.bucket, "key"}}, PartReference{Number: 1, ETag: "invalid"})
@@ -139,7 +140,7 @@ func TestDeleteMarkerIsNoCompletedUpload(t *testing.T) {
 
 func TestRepeatedCompletionFindsNoncurrentVersion(t *testing.T) {
 	f := newFixture(t)
-	f.configureBucket(Configuration{Versioning: VersioningEnabled})
+	f.configureBucket(bucketmeta.Configuration{Versioning: bucketmeta.VersioningEnabled})
 	upload := f.createUpload("key")
 	part := f.uploadPart(upload, 1, 10)
 	completed, err := f.completeUpload(upload, part)
@@ -167,10 +168,10 @@ func TestRepeatedCompletionFindsNoncurrentVersion(t *testing.T) {
 }
 
 func TestRepeatedCompletionSucceedsAfterOverwrites(t *testing.T) {
-	for versioning, overwriteCount := range map[Versioning]int{Unversioned: 1, VersioningEnabled: 1001} {
+	for versioning, overwriteCount := range map[bucketmeta.Versioning]int{bucketmeta.Unversioned: 1, bucketmeta.VersioningEnabled: 1001} {
 		t.Run(string(versioning), func(t *testing.T) {
 			f := newFixture(t)
-			f.configureBucket(Configuration{Versioning: versioning})
+			f.configureBucket(bucketmeta.Configuration{Versioning: versioning})
 			upload := f.createUpload("key")
 			part := f.uploadPart(upload, 1, 10)
 			completed, err := f.completeUpload(upload, part)

@@ -1,13 +1,17 @@
 package metadata
 
 import (
+	"cmp"
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
 	"math/rand/v2"
 	"regexp"
+	"time"
 
 	"restripe/internal/base/errkind"
+	"restripe/internal/metadata/bucketmeta"
+	"restripe/internal/tablet"
 )
 
 // Error kinds of requests that select a version.
@@ -80,4 +84,122 @@ func NewMarkerError(key string, id VersionID) error {
 		return NewMissingError(key, id)
 	}
 	return ErrDeleteMarker.Errorf("version %s of key %q is a delete marker", id, key)
+}
+
+// ProposeVersionID returns an ID that a later commit can give to a new version, or "" unless versioning is enabled. It
+// stores nothing. A gateway needs it if it must send the headers of its response before the commit.
+const ProposeVersionID tablet.Method[ProposalRequest, VersionID] = "metadata.ProposeVersionID"
+
+// minProposalGap is the least number of versions that other writes may add between a proposal and its commit
+// before the proposed ID needs a record in nullTable.
+const minProposalGap = 1 << 20
+
+// ProposalRequest asks for the ID of a future version of a key.
+type ProposalRequest struct {
+	ObjectAddress
+	// Now orders the proposals of concurrent writes, so that none needs such a record if they commit in that order.
+	Now time.Time
+}
+
+func proposeVersionID(reader tablet.Reader, request ProposalRequest) (VersionID, error) {
+	versions, err := loadVersionsForRead(reader, request.ObjectAddress)
+	if err != nil || versions.marker.Versioning != bucketmeta.VersioningEnabled {
+		return "", err
+	}
+	sequence := uint64(max(request.Now.UnixMicro(), minProposalGap))
+	latest, err := versions.findLatest()
+	if latest != nil {
+		sequence = max(sequence, latest.Sequence+minProposalGap)
+	}
+	return newVersionID(sequence), err
+}
+
+// assignVersionID sets the ID of version, whose Sequence is the lowest that follows all versions of its key. proposed
+// is nil, or a result of ProposeVersionID that the client has received. If the key has passed the sequence number of
+// that ID meanwhile, version keeps its higher one, so that it still becomes current.
+func (versions *keyVersions) assignVersionID(version *Object, proposed *VersionID) error {
+	isEnabled := versions.marker.Versioning == bucketmeta.VersioningEnabled
+	if proposed == nil {
+		if isEnabled {
+			version.VersionID = newVersionID(version.Sequence)
+		}
+		return nil
+	}
+	sequence, hasSequence := proposed.getSequence()
+	if hasSequence != isEnabled {
+		return errkind.Unavailable.Errorf("the versioning state of the bucket changed during the write of key %q", versions.address.Key)
+	} else if !isEnabled {
+		return nil
+	}
+	if existing, err := versions.findVersion(*proposed); err != nil {
+		return err
+	} else if existing != nil {
+		return errkind.Unavailable.Errorf("key %q already has version %s", versions.address.Key, *proposed)
+	}
+	version.VersionID, version.Sequence = *proposed, max(sequence, version.Sequence)
+	return nil
+}
+
+// Origin is what a version keeps from the store that it is imported from.
+type Origin struct {
+	VersionID  VersionID
+	ModifiedAt time.Time
+	// ETag is empty for a delete marker.
+	ETag string
+	// Previous must be the key's latest version, so that an import neither repeats a version nor hides a newer write.
+	Previous VersionStamp
+}
+
+// VersionStamp identifies a version, even the null version. The zero value stands for a key without versions.
+type VersionStamp struct {
+	ID          VersionID
+	UnixSeconds int64
+}
+
+func getVersionStamp(version *Object) VersionStamp {
+	if version == nil {
+		return VersionStamp{}
+	}
+	return VersionStamp{version.GetVersionID(), version.ModifiedAt.Unix()}
+}
+
+// importVersion is addVersion for a version that keeps its ID, time and ETag. It changes nothing if it fails.
+func (versions *keyVersions) importVersion(version *Object, now time.Time, origin Origin) error {
+	key := versions.address.Key
+	previous, previousErr := versions.findLatest()
+	existing, err := versions.findVersion(origin.VersionID)
+	switch err := cmp.Or(previousErr, err); {
+	case err != nil:
+		return err
+	case getVersionStamp(previous) != origin.Previous:
+		return ErrPreconditionFailed.Errorf("the latest version of key %q is not the one that the import expects", key)
+	case !versions.hasHistory() && (origin.VersionID != NullVersion || version.IsDeleteMarker):
+		return bucketmeta.ErrInvalidBucketState.Errorf("version %s of key %q needs a bucket with versioning", origin.VersionID,
+			key)
+	case existing != nil && origin.VersionID != NullVersion:
+		return ErrPreconditionFailed.Errorf("key %q already has version %s", key, origin.VersionID)
+	case existing != nil:
+		if err := versions.removeVersion(*existing, now, false); err != nil {
+			return err
+		}
+	}
+	version.ModifiedAt, version.ETag = origin.ModifiedAt.UTC(), origin.ETag
+	if origin.VersionID != NullVersion {
+		version.VersionID = origin.VersionID
+	}
+	if versions.hasHistory() {
+		version.Sequence = 1
+	}
+	if previous != nil && versions.hasHistory() {
+		version.Sequence = previous.Sequence + 1
+	}
+	if previous != nil && previous.GetVersionID() != origin.VersionID {
+		// Lifecycle rules count the days of a noncurrent version from here, as they did in the other store.
+		replaced := *previous
+		replaced.NoncurrentAt = version.ModifiedAt
+		versions.putVersion(replaced)
+	}
+	versions.putVersion(*version)
+	versions.usageChange.countVersion(*version, 1)
+	return nil
 }

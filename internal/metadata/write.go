@@ -6,7 +6,10 @@ import (
 	"time"
 
 	"restripe/internal/base/errkind"
+	"restripe/internal/metadata/bucketmeta"
 	"restripe/internal/metadata/lifecycle"
+	"restripe/internal/metadata/volumemeta"
+	"restripe/internal/shard"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/table"
 )
@@ -26,7 +29,7 @@ const (
 
 // ObjectAddress names a key of a bucket.
 type ObjectAddress struct {
-	Bucket BucketID
+	Bucket bucketmeta.BucketID
 	Key    string
 }
 
@@ -47,7 +50,7 @@ type BodyRequest struct {
 	// HasLease is true once an ExtendBody has succeeded.
 	HasLease bool
 	// Extent, if not nil, holds the bytes of the body that end at EndOffset.
-	Extent    *Extent
+	Extent    *shard.Extent
 	EndOffset int64
 	// VolumeCreatedAt is from the volume record by which Extent was written.
 	VolumeCreatedAt time.Time `cbor:",omitzero"`
@@ -75,7 +78,7 @@ func appendExtent(transaction *tablet.Transaction, request BodyRequest) error {
 		return nil
 	}
 	key := table.AppendInteger(request.getBodyKey(), request.EndOffset)
-	return registerExtent(transaction, key, *request.Extent, request.Bucket, request.VolumeCreatedAt)
+	return volumemeta.RegisterExtent(transaction, key, *request.Extent, request.Bucket, request.VolumeCreatedAt)
 }
 
 // admitBody checks the bucket and the upload of a body. A body starts on the owner of its key, or on the home of its
@@ -137,7 +140,7 @@ func abortBody(transaction *tablet.Transaction, request BodyRequest) (Empty, err
 
 func discardBody(transaction *tablet.Transaction, bodyKey []byte) {
 	bodyLeaseTable.Delete(transaction, bodyKey)
-	enqueueGarbage(transaction, bodyKey)
+	volumemeta.EnqueueGarbage(transaction, bodyKey)
 }
 
 // CommitObjectRequest finishes a body and makes it the current version of its key.
@@ -184,7 +187,7 @@ func replaceObject(transaction *tablet.Transaction, address ObjectAddress, objec
 		err = versions.importVersion(object, now, *condition.Origin)
 	} else {
 		if object.Attributes.Retention.Mode == "" {
-			object.Attributes.Retention = lock.getDefaultRetention(now)
+			object.Attributes.Retention = lock.GetDefaultRetention(now)
 		}
 		err = versions.addVersion(object, now, condition.ProposedID)
 	}
@@ -199,7 +202,7 @@ func replaceObject(transaction *tablet.Transaction, address ObjectAddress, objec
 
 // admitWrite checks the attributes and the condition of a write, and returns the attributes that it stores.
 func (versions *keyVersions) admitWrite(requested Attributes, condition WriteCondition, inherited InheritedAttributes) (Attributes, error) {
-	err := cmp.Or(versions.marker.ObjectLock.checkAttributes(requested),
+	err := cmp.Or(checkAttributes(versions.marker.ObjectLock, requested),
 		condition.checkObject(versions.address.Key, versions.listed),
 		versions.marker.checkDefaultEncryption(condition.IfDefaultEncryption))
 	if err != nil || condition.IfContent == (ContentID{}) {

@@ -15,6 +15,7 @@ import (
 	"restripe/internal/cluster/voterplan"
 	"restripe/internal/control/coordinator"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/rpc"
 	"restripe/internal/tablet"
 )
@@ -62,7 +63,7 @@ func (records *membershipRecords) getMembership(id tablet.ID) (tablet.Membership
 // convertedMembership is a tablet's record in the form of its replicas. Nobody may modify it.
 type convertedMembership struct {
 	initializationID cluster.InitializationID
-	restoreEpoch     metadata.RestoreEpoch
+	restoreEpoch     volumemeta.RestoreEpoch
 	membership       tablet.Membership
 }
 

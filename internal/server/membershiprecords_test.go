@@ -14,6 +14,7 @@ import (
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/mapclient"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/rpc"
 	"restripe/internal/rpc/rpctest"
 	"restripe/internal/tablet"
@@ -40,7 +41,7 @@ func startWitnesses(t *testing.T, credentials *rpc.Credentials, records []*clust
 func TestWitnessPoll(t *testing.T) {
 	const appliedIndex = 9
 	type records = []*cluster.RootRecord
-	newRecord := func(id cluster.InitializationID, epoch metadata.RestoreEpoch, index uint64) records {
+	newRecord := func(id cluster.InitializationID, epoch volumemeta.RestoreEpoch, index uint64) records {
 		return records{{InitializationID: id, RestoreEpoch: epoch, Membership: tablet.Membership{Index: index}}}
 	}
 	unaware := func(count int) records { return slices.Repeat(newRecord(1, 1, 0), count) }

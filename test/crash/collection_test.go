@@ -20,6 +20,8 @@ import (
 	"restripe/internal/devtools/workload"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/bucketmeta"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/rpc"
 	"restripe/internal/shard"
 	"restripe/internal/storage"
@@ -168,7 +170,7 @@ func TestBackgroundMoveLeavesNoDeletedByteInADestinationThatARequestHasSealed(t 
 // deletePinnedObject leaves garbage that contains marker, with a pin that only renewPin renews.
 func deletePinnedObject(t *testing.T, c *testCluster) (renewPin func()) {
 	c.putContent(markedKey, bytes.Repeat(marker, rowSize/len(marker)))
-	bucket, err := metadata.GetBucket.Call(c.ctx, c.client.Router, metadata.RootTablet, c.getTarget().Bucket)
+	bucket, err := bucketmeta.GetBucket.Call(c.ctx, c.client.Router, metadata.RootTablet, c.getTarget().Bucket)
 	require.NoError(t, err)
 	id, address := bucket.SelectTablet(markedKey), metadata.ObjectAddress{Bucket: bucket.ID, Key: markedKey}
 	response, err := metadata.GetObject.Call(c.ctx, c.client.Router, id, metadata.GetRequest{ObjectAddress: address})
@@ -276,7 +278,7 @@ func TestDeletedBytesLeaveQuarantinedFilesAtTheRelease(t *testing.T) {
 
 // prepareLateWrite locates a data shard now. The result sends the marker to one of its blocks, as a paused process or a delayed
 // TCP segment would.
-func (c *testCluster) prepareLateWrite(class qos.Class, volume *metadata.Volume, slot int, block int64) (sendWrite func() error) {
+func (c *testCluster) prepareLateWrite(class qos.Class, volume *volumemeta.Volume, slot int, block int64) (sendWrite func() error) {
 	location, ranges := c.syncMap().LocateShard(volume, volume.Shards[slot]), shard.NewRanges(block, 1)
 	chunks := make([]shard.Buffer, slot+1)
 	for index := range chunks {

@@ -13,7 +13,7 @@ import (
 	"restripe/internal/admin"
 	"restripe/internal/control/reporting"
 	"restripe/internal/erasure"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/storage/shardstore/memfs"
 )
 
@@ -205,8 +205,8 @@ func TestScrubReadsTheParityOfAnUncommittedSplit(t *testing.T) {
 	c.verifyWithLossOfAnyNodes(objects)
 }
 
-func (c *testCluster) hasIntactShard(volume *metadata.Volume, expected metadata.Shard) bool {
-	return c.getVolume(volume.ID).ContainsShard(func(entry metadata.Shard) bool {
-		return entry.Number == expected.Number && entry.Damage == metadata.Intact
+func (c *testCluster) hasIntactShard(volume *volumemeta.Volume, expected volumemeta.Shard) bool {
+	return c.getVolume(volume.ID).ContainsShard(func(entry volumemeta.Shard) bool {
+		return entry.Number == expected.Number && entry.Damage == volumemeta.Intact
 	})
 }

@@ -15,7 +15,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"restripe/internal/erasure"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/shard"
 	"restripe/internal/storage/shardstore/memfs"
 )
@@ -36,7 +36,7 @@ func (s stage) String() string {
 	return [...]string{"open", "sealed", "pending", "built", "committed", "retired"}[s]
 }
 
-func getStage(volume *metadata.Volume, target erasure.Profile) stage {
+func getStage(volume *volumemeta.Volume, target erasure.Profile) stage {
 	switch {
 	case volume.Profile == target && len(volume.Retiring) == 0:
 		return stageRetired
@@ -64,13 +64,13 @@ type shardCall struct {
 // breakpoint stops the conversion of one volume at an exact step. It blocks every log sync that would make a
 // record beyond lastStage durable, and the shard calls that shouldBlock selects.
 type breakpoint struct {
-	initial     *metadata.Volume
+	initial     *volumemeta.Volume
 	target      erasure.Profile
 	lastStage   stage
 	shouldBlock func(shardCall) bool
 	*callBlocker
 	// record is the most advanced record whose sync was not blocked. The mutex of callBlocker guards it.
-	record *metadata.Volume
+	record *volumemeta.Volume
 }
 
 // callBlocker holds file system calls until releaseCalls, or the end of the test.
@@ -88,7 +88,7 @@ func (c *testCluster) newCallBlocker() *callBlocker {
 	return blocker
 }
 
-func (c *testCluster) setBreakpoint(initial *metadata.Volume, target erasure.Profile, lastStage stage, shouldBlock func(shardCall) bool) *breakpoint {
+func (c *testCluster) setBreakpoint(initial *volumemeta.Volume, target erasure.Profile, lastStage stage, shouldBlock func(shardCall) bool) *breakpoint {
 	b := &breakpoint{initial: initial, target: target, lastStage: lastStage, shouldBlock: shouldBlock, record: initial, callBlocker: c.newCallBlocker()}
 	for _, node := range c.listNodes() {
 		node.shardDisk.SetInjector(b.interceptShardCall)
@@ -97,7 +97,7 @@ func (c *testCluster) setBreakpoint(initial *metadata.Volume, target erasure.Pro
 	return b
 }
 
-func (b *breakpoint) getState() (record *metadata.Volume, blockedCallCount int) {
+func (b *breakpoint) getState() (record *volumemeta.Volume, blockedCallCount int) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	return b.record, b.blockedCallCount
@@ -131,7 +131,7 @@ func (b *callBlocker) blockCall(isSelected bool) {
 }
 
 func (b *breakpoint) describeShardCall(operation memfs.Operation, name string) (call shardCall, isVolumeShard bool) {
-	isOld := slices.ContainsFunc(b.initial.Shards, func(entry metadata.Shard) bool { return getFileName(b.initial, entry) == name })
+	isOld := slices.ContainsFunc(b.initial.Shards, func(entry volumemeta.Shard) bool { return getFileName(b.initial, entry) == name })
 	return shardCall{operation, !isOld, strings.Contains(name, "-p0-")}, strings.HasPrefix(name, b.initial.ID.String()+"-")
 }
 
@@ -178,7 +178,7 @@ func readWriteAheadLogs(disk vfs.FS, directory string) []byte {
 }
 
 // findVolumeRecords decodes the CBOR maps in content that start with key 1, the 64-bit id, and key 2.
-func findVolumeRecords(content []byte, id shard.VolumeID) (records []*metadata.Volume) {
+func findVolumeRecords(content []byte, id shard.VolumeID) (records []*volumemeta.Volume) {
 	signature := append(binary.BigEndian.AppendUint64([]byte{0x01, 0x1b}, uint64(id)), 0x02)
 	for offset := 1; offset < len(content); offset++ {
 		distance := bytes.Index(content[offset:], signature)
@@ -186,7 +186,7 @@ func findVolumeRecords(content []byte, id shard.VolumeID) (records []*metadata.V
 			break
 		}
 		offset += distance
-		record := &metadata.Volume{}
+		record := &volumemeta.Volume{}
 		if _, err := cbor.UnmarshalFirst(content[offset-1:], record); err == nil && len(record.Shards) > 0 {
 			records = append(records, record)
 		}

@@ -13,7 +13,7 @@ import (
 	"restripe/internal/cluster/redundancy"
 	"restripe/internal/config"
 	"restripe/internal/devtools/workload"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/storage/shardstore"
 )
 
@@ -70,7 +70,7 @@ func (c *testCluster) deleteMostObjects(objects []workload.Object, period int) (
 }
 
 // putSealedRow stores one object of one full row in a sealed and audited volume.
-func (c *testCluster) putSealedRow() (objects []workload.Object, volume *metadata.Volume, block int64) {
+func (c *testCluster) putSealedRow() (objects []workload.Object, volume *volumemeta.Volume, block int64) {
 	objects = c.putObjects("objects/", []int64{rowSize})
 	require.NoError(c.t, c.admin.FreeGarbage(c.ctx, true))
 	volume, block = c.locateFirstRow(objects[0])
@@ -117,7 +117,7 @@ func (c *testCluster) findMarker() (names []string) {
 }
 
 // locateFirstRow returns the volume and the first block of the first row of object.
-func (c *testCluster) locateFirstRow(object workload.Object) (*metadata.Volume, int64) {
+func (c *testCluster) locateFirstRow(object workload.Object) (*volumemeta.Volume, int64) {
 	location, err := c.admin.LocateObject(c.ctx, c.getTarget().Bucket, object.Key, "")
 	require.NoError(c.t, err)
 	return c.getVolume(c.parseVolumeName(location.Rows[0].Volume)), location.Rows[0].Block

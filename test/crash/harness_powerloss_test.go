@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/config"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/storage/shardstore"
 	"restripe/internal/storage/shardstore/memfs"
 )
@@ -125,7 +125,7 @@ func (c *testCluster) replayJournals() {
 }
 
 // assertShardsAreDurable checks the files on which record relies. A read cannot see the loss of one while other parity remains.
-func (c *testCluster) assertShardsAreDurable(record *metadata.Volume) {
+func (c *testCluster) assertShardsAreDurable(record *volumemeta.Volume) {
 	c.t.Helper()
 	shards, files := record.ListCommittedShards(), c.listFileStates()
 	if record.Operation != nil && record.Operation.IsBuilt {

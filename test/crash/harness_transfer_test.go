@@ -24,6 +24,7 @@ import (
 	"restripe/internal/devtools/workload"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/bucketmeta"
 	"restripe/internal/storage/shardstore/memfs"
 	"restripe/internal/tablet"
 )
@@ -43,11 +44,11 @@ type transferCluster struct {
 }
 
 // waitForIdleBucket returns the bucket's record once it has no transfer.
-func (c *transferCluster) waitForIdleBucket() (bucket metadata.Bucket) {
+func (c *transferCluster) waitForIdleBucket() (bucket bucketmeta.Bucket) {
 	c.t.Helper()
 	c.waitUntil("the transfer ends", func() string {
 		var err error
-		bucket, err = metadata.GetBucket.Call(c.ctx, c.client.Router, metadata.RootTablet, c.bucket)
+		bucket, err = bucketmeta.GetBucket.Call(c.ctx, c.client.Router, metadata.RootTablet, c.bucket)
 		if err != nil || bucket.Directory.IsBusy() {
 			return fmt.Sprintf("directory %+v, error %v", bucket.Directory, err)
 		}
@@ -67,15 +68,15 @@ func (c *transferCluster) moveBucket() tablet.ID {
 func (c *transferCluster) moveBucketTo(destination tablet.ID) {
 	c.t.Helper()
 	if c.waitForIdleBucket().SelectTablet("") != destination {
-		c.beginTransfer(metadata.TransferRequest{Destination: destination, Reason: metadata.SizeSplit})
+		c.beginTransfer(bucketmeta.TransferRequest{Destination: destination, Reason: bucketmeta.SizeSplit})
 	}
 	require.Equal(c.t, destination, c.waitForIdleBucket().SelectTablet(""))
 }
 
-func (c *transferCluster) beginTransfer(request metadata.TransferRequest) {
+func (c *transferCluster) beginTransfer(request bucketmeta.TransferRequest) {
 	c.t.Helper()
 	request.Name, request.ID = c.bucket, c.waitForIdleBucket().ID
-	_, err := metadata.BeginTransfer.Call(c.ctx, c.client.Router, metadata.RootTablet, request)
+	_, err := bucketmeta.BeginTransfer.Call(c.ctx, c.client.Router, metadata.RootTablet, request)
 	require.NoError(c.t, err)
 }
 

@@ -15,7 +15,7 @@ import (
 	"restripe/internal/base/errkind"
 	"restripe/internal/config"
 	"restripe/internal/devtools/workload"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/shard"
 	"restripe/internal/storage/shardstore"
 	"restripe/internal/storage/shardstore/memfs"
@@ -28,9 +28,9 @@ var worstSlotLosses = [][]int{{6, 7, 11}, {0, 1, 2}, {12, 13, 14}, {0, 6, 12}}
 // worstFourSlotLosses is worstSlotLosses for 12+4.
 var worstFourSlotLosses = [][]int{{0, 1, 8, 11}, {2, 3, 4, 5}, {0, 12, 13, 14}, {6, 7, 12, 15}}
 
-func (c *testCluster) getVolume(id shard.VolumeID) *metadata.Volume {
+func (c *testCluster) getVolume(id shard.VolumeID) *volumemeta.Volume {
 	c.t.Helper()
-	volume, err := metadata.GetVolume.Call(c.ctx, c.client.Router, tablet.ID(id.GetTablet()), id)
+	volume, err := volumemeta.GetVolume.Call(c.ctx, c.client.Router, tablet.ID(id.GetTablet()), id)
 	require.NoError(c.t, err)
 	c.syncMap()
 	return &volume.Volume
@@ -42,7 +42,7 @@ func (c *testCluster) listVolumeIDs(tabletID tablet.ID) (ids []shard.VolumeID) {
 	for sequence := range uint32(256) {
 		unpacked := shard.NewVolumeID(uint32(tabletID), sequence+1)
 		for _, id := range []shard.VolumeID{unpacked, unpacked.SetPackedFlag()} {
-			if _, err := metadata.GetVolume.Call(c.ctx, c.client.Router, tabletID, id); !errors.Is(err, errkind.NotFound) {
+			if _, err := volumemeta.GetVolume.Call(c.ctx, c.client.Router, tabletID, id); !errors.Is(err, errkind.NotFound) {
 				require.NoError(c.t, err)
 				ids = append(ids, id)
 			}
@@ -52,7 +52,7 @@ func (c *testCluster) listVolumeIDs(tabletID tablet.ID) (ids []shard.VolumeID) {
 }
 
 // findFullWidthVolume returns the volume with the most data in its last data slot.
-func (c *testCluster) findFullWidthVolume() *metadata.Volume {
+func (c *testCluster) findFullWidthVolume() *volumemeta.Volume {
 	c.t.Helper()
 	var largestName string
 	files := c.listFileStates()
@@ -77,11 +77,11 @@ func (c *testCluster) parseVolumeName(name string) shard.VolumeID {
 	return id
 }
 
-func getFileName(volume *metadata.Volume, entry metadata.Shard) string {
+func getFileName(volume *volumemeta.Volume, entry volumemeta.Shard) string {
 	return shardstore.GetFileName(volume.GetShardID(entry))
 }
 
-func (c *testCluster) listSlotNodes(volume *metadata.Volume, slots ...int) (nodes []*testNode) {
+func (c *testCluster) listSlotNodes(volume *volumemeta.Volume, slots ...int) (nodes []*testNode) {
 	for _, slot := range slots {
 		name := c.client.GetMap().Nodes[volume.ListSlotNodes()[slot]].Name
 		nodes = append(nodes, c.storageNodes[slices.IndexFunc(c.storageNodes, func(node *testNode) bool { return node.settings.Name == name })])
@@ -203,11 +203,11 @@ func isPackedFile(path string) bool {
 	return strings.Contains(filepath.Base(path), shard.PackedSuffix+"-")
 }
 
-func getShardFilePath(node *testNode, volume *metadata.Volume, entry metadata.Shard) string {
+func getShardFilePath(node *testNode, volume *volumemeta.Volume, entry volumemeta.Shard) string {
 	return filepath.Join(node.settings.Directory, config.ShardSubdirectory, getFileName(volume, entry))
 }
 
-func (c *testCluster) removeShardFile(volume *metadata.Volume, slot int) {
+func (c *testCluster) removeShardFile(volume *volumemeta.Volume, slot int) {
 	node := c.listSlotNodes(volume, slot)[0]
 	directory, err := node.shardDisk.OpenDirectory(filepath.Join(node.settings.Directory, config.ShardSubdirectory))
 	require.NoError(c.t, err)
@@ -217,20 +217,20 @@ func (c *testCluster) removeShardFile(volume *metadata.Volume, slot int) {
 }
 
 // corruptShardBlock takes any shard of volume, also one outside its current layout.
-func (c *testCluster) corruptShardBlock(volume *metadata.Volume, entry metadata.Shard, block int64) {
+func (c *testCluster) corruptShardBlock(volume *volumemeta.Volume, entry volumemeta.Shard, block int64) {
 	name := c.syncMap().Nodes[entry.Node].Name
 	node := c.storageNodes[slices.IndexFunc(c.storageNodes, func(node *testNode) bool { return node.settings.Name == name })]
 	require.NoError(c.t, node.shardDisk.CorruptByte(getShardFilePath(node, volume, entry), shardstore.GetBlockOffset(block)))
 }
 
 // corruptDataBlock changes one byte of a block of the data shard of slot.
-func (c *testCluster) corruptDataBlock(volume *metadata.Volume, slot int, block int64) {
+func (c *testCluster) corruptDataBlock(volume *volumemeta.Volume, slot int, block int64) {
 	node := c.listSlotNodes(volume, slot)[0]
 	require.NoError(c.t, node.shardDisk.CorruptByte(getShardFilePath(node, volume, volume.Shards[slot]), shardstore.GetBlockOffset(block)))
 }
 
 // loseBlock corrupts one chunk of a block, stops the nodes of three others, and waits until the repair has committed.
-func (c *testCluster) loseBlock(volume *metadata.Volume, block int64) (lostNodes []*testNode) {
+func (c *testCluster) loseBlock(volume *volumemeta.Volume, block int64) (lostNodes []*testNode) {
 	c.corruptDataBlock(volume, 0, block)
 	lostNodes = c.listSlotNodes(volume, 1, 2, 12)
 	c.stopNodes(lostNodes...)

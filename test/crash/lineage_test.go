@@ -21,6 +21,7 @@ import (
 	"restripe/internal/control/replicaset"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/vfstest"
 )
@@ -97,7 +98,7 @@ func TestMovesOfSecondGroupDestroyNothing(t *testing.T) {
 	require.NoError(t, c.admin.CollectGarbage(c.ctx, false))
 	c.waitUntil("the second group has released the old copies, and has tried to delete them", func() string {
 		for _, source := range sources {
-			if _, err := metadata.GetVolume.Call(c.ctx, c.client.Router, 1, c.parseVolumeName(source)); !errors.Is(err, errkind.NotFound) {
+			if _, err := volumemeta.GetVolume.Call(c.ctx, c.client.Router, 1, c.parseVolumeName(source)); !errors.Is(err, errkind.NotFound) {
 				return fmt.Sprintf("volume %s, error %v", source, err)
 			}
 		}

@@ -17,7 +17,7 @@ import (
 
 	"restripe/internal/cluster"
 	"restripe/internal/erasure"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/shard"
 	"restripe/internal/storage/shardstore"
 	"restripe/internal/storage/shardstore/memfs"
@@ -124,7 +124,7 @@ func TestRepairDecodesACorruptBlockFromAnExcludedNodeBesideTwoLosses(t *testing.
 	require.NoError(t, c.admin.UpdateSettings(c.ctx, c.settings))
 	c.waitUntil("all blocks of the lost slots and of the corrupt shard are rebuilt", func() string {
 		clusterMap, current := c.syncMap(), c.getVolume(volume.ID)
-		healthy := slices.DeleteFunc(slices.Clone(current.Shards), func(entry metadata.Shard) bool { return !clusterMap.IsShardHealthy(entry) })
+		healthy := slices.DeleteFunc(slices.Clone(current.Shards), func(entry volumemeta.Shard) bool { return !clusterMap.IsShardHealthy(entry) })
 		if len(healthy) < len(current.Shards) || len(current.UndecodableBlocks) > 0 {
 			return fmt.Sprintf("%d healthy shards, undecodable blocks %v", len(healthy), current.UndecodableBlocks)
 		}
@@ -162,7 +162,7 @@ func TestRepairReplacesATargetWithASlowDisk(t *testing.T) {
 			return "no target has been written to"
 		}
 		slowID := c.getNodeRecord(slowNode.Load()).ID
-		if c.getVolume(volume.ID).ContainsShard(func(entry metadata.Shard) bool { return entry.Node == slowID }) {
+		if c.getVolume(volume.ID).ContainsShard(func(entry volumemeta.Shard) bool { return entry.Node == slowID }) {
 			return "it is still a target"
 		}
 		return ""
@@ -230,7 +230,7 @@ func TestRepairKeepsTheSlowTargetThatRackToleranceNeeds(t *testing.T) {
 				return nil
 			})
 			clusterMap := c.syncMap()
-			slot := slices.IndexFunc(volume.Shards, func(entry metadata.Shard) bool { return clusterMap.Nodes[entry.Node].Rack == spare.settings.Rack })
+			slot := slices.IndexFunc(volume.Shards, func(entry volumemeta.Shard) bool { return clusterMap.Nodes[entry.Node].Rack == spare.settings.Rack })
 			c.loseNodes(c.listSlotNodes(volume, slot)...)
 			c.waitUntilShardReplaced(volume, slot)
 			rebuilt := c.getVolume(volume.ID).Shards[slot]
@@ -240,7 +240,7 @@ func TestRepairKeepsTheSlowTargetThatRackToleranceNeeds(t *testing.T) {
 	}
 }
 
-func (c *testCluster) waitUntilShardReplaced(volume *metadata.Volume, slot int) {
+func (c *testCluster) waitUntilShardReplaced(volume *volumemeta.Volume, slot int) {
 	c.waitUntil("the shard is rebuilt", func() string {
 		if c.getVolume(volume.ID).Shards[slot].Number == volume.Shards[slot].Number {
 			return "the original shard"
@@ -250,7 +250,7 @@ func (c *testCluster) waitUntilShardReplaced(volume *metadata.Volume, slot int) 
 }
 
 // writeForeignBlock replaces a block of a data shard with random bytes that have valid checksums.
-func (c *testCluster) writeForeignBlock(volume *metadata.Volume, slot int, block int64) {
+func (c *testCluster) writeForeignBlock(volume *volumemeta.Volume, slot int, block int64) {
 	node, id, ranges := c.listSlotNodes(volume, slot)[0], volume.GetShardID(volume.Shards[slot]), shard.NewRanges(block, 1)
 	c.stopNodes(node)
 	store, err := shardstore.Open(shardstore.Options{Directory: filepath.Dir(getShardFilePath(node, volume, volume.Shards[slot])), FileSystem: node.shardDisk})

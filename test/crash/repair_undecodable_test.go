@@ -21,6 +21,8 @@ import (
 	"restripe/internal/devtools/workload"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/bucketmeta"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/shard"
 	"restripe/internal/storage/shardstore"
 	"restripe/internal/storage/shardstore/memfs"
@@ -134,7 +136,7 @@ func TestListingOfDamagedObjectsCountsSilentNodesAsDown(t *testing.T) {
 	c := startCluster(t, newClusterOptions(erasure.Nested, wideProfile))
 	_, volume, _ := c.putSealedRow()
 	filter := reporting.DamageFilter{SilentNodes: volume.ListSlotNodes()[:4], MinCondition: redundancy.Unreadable}
-	bucket, err := metadata.GetBucket.Call(c.ctx, c.client.Router, metadata.RootTablet, c.getTarget().Bucket)
+	bucket, err := bucketmeta.GetBucket.Call(c.ctx, c.client.Router, metadata.RootTablet, c.getTarget().Bucket)
 	require.NoError(t, err)
 	query := reporting.DamageQuery{DamageFilter: filter, ContentSpan: metadata.ContentSpan{Bucket: bucket.ID}, Limit: 10}
 	page, err := reporting.ListDamagedObjects.Call(c.ctx, c.client.Router, 1, query)
@@ -329,9 +331,9 @@ func TestParityBesideABlockedStripeIsScrubbed(t *testing.T) {
 	objects, volume, block := c.putSealedRow()
 	returningNodes := c.loseSlots(volume.ID, 6, 7, 8, 9)
 	c.loseSlots(volume.ID, 12)
-	findStripeParity := func() (parity metadata.Shard, isFound bool) {
+	findStripeParity := func() (parity volumemeta.Shard, isFound bool) {
 		for _, entry := range c.getVolume(volume.ID).Retiring {
-			if entry.Number >= volume.ShardCount && entry.Role == erasure.NewParityRole(0, 0, 6) && entry.Damage == metadata.Intact {
+			if entry.Number >= volume.ShardCount && entry.Role == erasure.NewParityRole(0, 0, 6) && entry.Damage == volumemeta.Intact {
 				return entry, true
 			}
 		}

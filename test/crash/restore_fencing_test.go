@@ -25,6 +25,7 @@ import (
 	"restripe/internal/control/coordinator"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/bucketmeta"
 	"restripe/internal/storage/shardstore/memfs"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/routing"
@@ -192,7 +193,7 @@ func TestRestartedMetadataServersAcceptWritesOfRunningRestore(t *testing.T) {
 	c.stopNodes(c.metadataNodes...)
 	c.startMetadataServers()
 	require.NoError(t, sendBatch())
-	_, err := metadata.GetBucketNames.Call(c.ctx, c.client.Router, metadata.RootTablet, metadata.Empty{})
+	_, err := bucketmeta.GetBucketNames.Call(c.ctx, c.client.Router, metadata.RootTablet, metadata.Empty{})
 	require.ErrorIs(t, err, coordinator.ErrNotInitialized, "an incomplete tablet has answered")
 }
 

@@ -22,6 +22,7 @@ import (
 	"restripe/internal/devtools/workload"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/rpc"
 	"restripe/internal/storage"
 	"restripe/internal/storage/shardclient"
@@ -175,7 +176,7 @@ func TestDestinationOfAMoveDefendsItsRowsAfterAPowerLoss(t *testing.T) {
 		t.Fatal("no old copy has been punched")
 	}
 	packed, _ := c.locateFirstRow(object)
-	require.Equal(t, metadata.PackedVolume, packed.Kind)
+	require.Equal(t, volumemeta.PackedVolume, packed.Kind)
 	require.NotContains(t, staged.ListSlotNodes(), packed.Shards[0].Node)
 
 	clusterMap := c.syncMap()
@@ -197,7 +198,7 @@ func TestDestinationOfAMoveDefendsItsRowsAfterAPowerLoss(t *testing.T) {
 }
 
 // deleteVolumeUnderRegressedRoot starts the sole voter with oldDisk, and sends the deletions of a sweep while all probes fail.
-func (c *testCluster) deleteVolumeUnderRegressedRoot(packed *metadata.Volume, oldDisk *vfs.MemFS) {
+func (c *testCluster) deleteVolumeUnderRegressedRoot(packed *volumemeta.Volume, oldDisk *vfs.MemFS) {
 	t, voter := c.t, c.metadataNodes[1]
 	c.setShardInjector(newRefusingInjector(memfs.OperationGetDiskSpace))
 	voter.metadataDisk = oldDisk

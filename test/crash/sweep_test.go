@@ -14,7 +14,7 @@ import (
 	"restripe/internal/cluster"
 	"restripe/internal/devtools/workload"
 	"restripe/internal/erasure"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/storage/shardstore"
 	"restripe/internal/storage/shardstore/memfs"
 )
@@ -72,7 +72,7 @@ func TestSweepKeepsCopyOfADamagedShard(t *testing.T) {
 	c.removeShardFile(volume, 0)
 	c.startNodes(nodes[0])
 	c.waitUntil("the original is damaged", func() string {
-		if c.getVolume(volume.ID).Shards[0].Damage == metadata.Intact {
+		if c.getVolume(volume.ID).Shards[0].Damage == volumemeta.Intact {
 			return "intact"
 		}
 		return ""
@@ -90,7 +90,7 @@ func TestSweepKeepsCopyOfADamagedShard(t *testing.T) {
 // copyMarkedShard writes the marked object into a volume with another row. It calls injectFault with the node and the file
 // name of slot 0, and then gives the node of slot 1 a copy of that file.
 func (c *testCluster) copyMarkedShard(injectFault func(original *testNode, fileName string)) (holder *testNode, name string) {
-	var volume *metadata.Volume
+	var volume *volumemeta.Volume
 	c.waitUntil("the marked object and a live one share a volume", func() string {
 		c.putContent(markedKey, bytes.Repeat(marker, rowSize/len(marker)))
 		c.putContent("live", make([]byte, rowSize))

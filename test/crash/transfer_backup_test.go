@@ -22,6 +22,9 @@ import (
 	"restripe/internal/control/ranges/rangestest"
 	"restripe/internal/devtools/workload"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/bucketmeta"
+	"restripe/internal/metadata/keyspace"
+	"restripe/internal/metadata/suspension"
 	"restripe/internal/tablet"
 )
 
@@ -237,13 +240,13 @@ func TestBackupOfAHashedBucketDuringItsConversion(t *testing.T) {
 	// Each backup stops the conversion after some of its sources.
 	var directory, start string
 	for index, end := range []string{"b", "c", "d", "e"} {
-		c.beginTransfer(metadata.TransferRequest{
-			Keys: metadata.KeyRange{
+		c.beginTransfer(bucketmeta.TransferRequest{
+			Keys: keyspace.KeyRange{
 				Start: start,
 				End:   end,
 			},
 			Destination: tablet.ID(1 + index),
-			Reason:      metadata.Conversion,
+			Reason:      bucketmeta.Conversion,
 		})
 		start, directory = end, c.backUpMetadata()
 	}
@@ -272,11 +275,11 @@ func TestCollectionWaitsForABackupToDeliverDeletions(t *testing.T) {
 	c := startTransferCluster(t, keepSettings)
 	objects := c.putObjects("objects/", largeSizes)
 	home := c.moveBucket()
-	updateSuspension := func(id tablet.ID, action metadata.SuspensionAction) error {
-		_, err := metadata.UpdateSuspension.Call(c.ctx, c.client.Router, id, metadata.SuspensionRequest{Action: action})
+	updateSuspension := func(id tablet.ID, action suspension.Action) error {
+		_, err := suspension.Update.Call(c.ctx, c.client.Router, id, suspension.Request{Action: action})
 		return err
 	}
-	require.NoError(t, updateSuspension(home, metadata.BeginSuspension))
+	require.NoError(t, updateSuspension(home, suspension.Begin))
 	require.NoError(t, c.s3.DeleteObjects(c.ctx, objects))
 	require.NoError(t, c.admin.CollectGarbage(c.ctx, false))
 	collected := make(chan error, 1)
@@ -290,10 +293,10 @@ func TestCollectionWaitsForABackupToDeliverDeletions(t *testing.T) {
 	})
 	require.Equal(t, sumSizes(objects), c.getStatus().LogicalBytes)
 	require.Empty(t, collected)
-	require.NoError(t, updateSuspension(home, metadata.EndSuspension))
+	require.NoError(t, updateSuspension(home, suspension.End))
 	require.NoError(t, <-collected)
 	for _, node := range c.storageNodes {
 		require.False(t, node.hasShardBytes(), "node %s", node.settings.Name)
 	}
-	require.ErrorIs(t, updateSuspension(home, metadata.RenewSuspension), errkind.Conflict)
+	require.ErrorIs(t, updateSuspension(home, suspension.Renew), errkind.Conflict)
 }

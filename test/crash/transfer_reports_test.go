@@ -13,6 +13,8 @@ import (
 	"restripe/internal/cluster/access"
 	"restripe/internal/cluster/redundancy"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/bucketmeta"
+	"restripe/internal/metadata/suspension"
 )
 
 func TestUsageOmitsThePartsOfForeignUploadsThatHaveEnded(t *testing.T) {
@@ -25,8 +27,8 @@ func TestUsageOmitsThePartsOfForeignUploadsThatHaveEnded(t *testing.T) {
 	c.requireUsage(metadata.BucketUsage{PartBytes: 123, PartCount: 3})
 
 	// A backup keeps the messages from the home.
-	request := metadata.SuspensionRequest{Action: metadata.BeginSuspension}
-	_, err := metadata.UpdateSuspension.Call(c.ctx, c.client.Router, home, request)
+	request := suspension.Request{Action: suspension.Begin}
+	_, err := suspension.Update.Call(c.ctx, c.client.Router, home, request)
 	require.NoError(t, err)
 	parts := []minio.CompletePart{part}
 	_, err = c.core.CompleteMultipartUpload(c.ctx, c.bucket, "completed", completed, parts, minio.PutObjectOptions{})
@@ -46,8 +48,8 @@ func TestUsageOmitsThePartsOfForeignUploadsThatHaveEnded(t *testing.T) {
 		})
 	}
 	waitForBacklog(2, "a backup of the metadata is running")
-	request.Action = metadata.EndSuspension
-	_, err = metadata.UpdateSuspension.Call(c.ctx, c.client.Router, home, request)
+	request.Action = suspension.End
+	_, err = suspension.Update.Call(c.ctx, c.client.Router, home, request)
 	require.NoError(t, err)
 	waitForBacklog(0, "")
 	c.requireUsage(expected)
@@ -74,10 +76,10 @@ func TestDamageReportIsExactWhileKeysMoveBetweenItsPages(t *testing.T) {
 		// The first two pages come from hashed keys, and each later one meets a transfer.
 		switch owner := c.waitForIdleBucket().SelectTablet(""); {
 		case len(listed) == 4:
-			c.beginTransfer(metadata.TransferRequest{Destination: 1, Reason: metadata.Conversion})
+			c.beginTransfer(bucketmeta.TransferRequest{Destination: 1, Reason: bucketmeta.Conversion})
 		case len(listed) > 4:
 			destination := 1 + transferTabletCount - owner
-			c.beginTransfer(metadata.TransferRequest{Destination: destination, Reason: metadata.SizeSplit})
+			c.beginTransfer(bucketmeta.TransferRequest{Destination: destination, Reason: bucketmeta.SizeSplit})
 		}
 	}
 	require.Equal(t, expected, listed)

@@ -23,6 +23,7 @@ import (
 	"restripe/internal/devtools/devcluster"
 	"restripe/internal/gateway/object"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/bucketmeta"
 	"restripe/internal/rpc"
 	"restripe/internal/tablet"
 )
@@ -230,13 +231,13 @@ func (c *scaleCluster) findLeader(id tablet.ID) int {
 }
 
 // createBucket hashes the keys over all tablets, however many those are.
-func (c *scaleCluster) createBucket(name string) metadata.Bucket {
+func (c *scaleCluster) createBucket(name string) bucketmeta.Bucket {
 	require.NoError(c.tb, rangestest.CreateOldBucket(c.tb.Context(), c.client, name, ""))
 	return c.fetchBucket(name)
 }
 
-func (c *scaleCluster) createRangeBucket(name string) metadata.Bucket {
-	require.NoError(c.tb, c.gateway.CreateBucket(c.tb.Context(), name, metadata.Configuration{}))
+func (c *scaleCluster) createRangeBucket(name string) bucketmeta.Bucket {
+	require.NoError(c.tb, c.gateway.CreateBucket(c.tb.Context(), name, bucketmeta.Configuration{}))
 	return c.fetchBucket(name)
 }
 

@@ -16,6 +16,7 @@ import (
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/voterplan"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/bucketmeta"
 )
 
 // growthStage is a size of the metadata service.
@@ -37,7 +38,7 @@ func runGrowth(tb testing.TB, stages []growthStage, clientCount int, windowDurat
 		rackCount: 7, storageNodesPerRack: 3, cohortCount: 1, serverCount: stages[0].serverCount, serverCoreCount: 1, tabletCount: stages[0].tabletCount,
 	})
 	var mutex sync.Mutex
-	var bucket metadata.Bucket
+	var bucket bucketmeta.Bucket
 	keysByBucket := map[string][]string{}
 	putObject := func(ctx context.Context) error {
 		key, err := c.putObject(ctx, bucket.Name, rand.Int(), 0)

@@ -19,6 +19,8 @@ import (
 	"restripe/internal/control/replicaset"
 	"restripe/internal/control/reporting"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/bucketmeta"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/shard"
 	"restripe/internal/tablet"
 )
@@ -43,7 +45,7 @@ func TestLargeTablet(t *testing.T) { runLargeTablet(t, 3, 2000, time.Second/10) 
 
 type largeTablet struct {
 	*scaleCluster
-	bucket      metadata.Bucket
+	bucket      bucketmeta.Bucket
 	objectCount int
 }
 
@@ -84,9 +86,9 @@ func (c *largeTablet) importObjects(volumeCount, volumeObjectCount int) {
 	clusterMap := c.client.GetMap()
 	slotNodes := clusterMap.ListNodes(cluster.Node.IsUpStorage)
 	slotNodes[0], slotNodes[1] = slotNodes[1], slotNodes[0]
-	volumes := make([]metadata.Volume, volumeCount)
+	volumes := make([]volumemeta.Volume, volumeCount)
 	c.importRecords(func(importBatch importFunc) error {
-		updateVolumes := func(update func(*tablet.ImportBatch, *metadata.Volume) error) error {
+		updateVolumes := func(update func(*tablet.ImportBatch, *volumemeta.Volume) error) error {
 			return importBatch(largeTabletID, func(batch *tablet.ImportBatch) (err error) {
 				for index := range volumes {
 					err = errors.Join(err, update(batch, &volumes[index]))
@@ -94,25 +96,25 @@ func (c *largeTablet) importObjects(volumeCount, volumeObjectCount int) {
 				return err
 			})
 		}
-		createErr := updateVolumes(func(batch *tablet.ImportBatch, volume *metadata.Volume) (err error) {
+		createErr := updateVolumes(func(batch *tablet.ImportBatch, volume *volumemeta.Volume) (err error) {
 			if *volume, err = createVolume(batch, largeTabletID, clusterMap.Settings, slotNodes); err != nil {
 				return err
 			}
 			return batch.RunTransaction(func(transaction *tablet.Transaction) error {
-				metadata.ReserveBlocks(transaction, volume.ID, metadata.Allocation{}, int64(volumeObjectCount))
+				volumemeta.ReserveBlocks(transaction, volume.ID, volumemeta.Allocation{}, int64(volumeObjectCount))
 				return nil
 			})
 		})
 		fillErr := runOnAllCores(volumeCount, func(volumeIndex int) error {
 			return importBatch(largeTabletID, func(batch *tablet.ImportBatch) (err error) {
 				for block := 0; block < volumeObjectCount && err == nil; block++ {
-					extent := &metadata.Extent{Volume: volumes[volumeIndex].ID, Block: int64(block), Length: smallObjectSize, Digest: make(shard.RowDigest, shard.GetRowDigestSize(1))}
+					extent := &shard.Extent{Volume: volumes[volumeIndex].ID, Block: int64(block), Length: smallObjectSize, Digest: make(shard.RowDigest, shard.GetRowDigestSize(1))}
 					err = importObject(batch, c.bucket.ID, volumeIndex*volumeObjectCount+block, extent)
 				}
 				return err
 			})
 		})
-		return errors.Join(createErr, fillErr, updateVolumes(func(batch *tablet.ImportBatch, volume *metadata.Volume) error { return sealVolume(batch, *volume) }))
+		return errors.Join(createErr, fillErr, updateVolumes(func(batch *tablet.ImportBatch, volume *volumemeta.Volume) error { return sealVolume(batch, *volume) }))
 	})
 }
 

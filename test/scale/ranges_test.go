@@ -15,6 +15,7 @@ import (
 
 	"restripe/internal/admin"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/bucketmeta"
 	"restripe/internal/tablet"
 )
 
@@ -180,10 +181,10 @@ func runTransfer(tb testing.TB, objectCount, clientCount int) {
 	}
 	destination, startedAt := 3-bucket.Tablets[0], time.Now()
 	measureRequests("transfer", func(ctx context.Context) error {
-		request := metadata.TransferRequest{
-			Name: bucketName, ID: bucket.ID, Destination: destination, Reason: metadata.SizeSplit,
+		request := bucketmeta.TransferRequest{
+			Name: bucketName, ID: bucket.ID, Destination: destination, Reason: bucketmeta.SizeSplit,
 		}
-		_, err := metadata.BeginTransfer.Call(ctx, c.client.Router, metadata.RootTablet, request)
+		_, err := bucketmeta.BeginTransfer.Call(ctx, c.client.Router, metadata.RootTablet, request)
 		require.NoError(tb, err)
 		return waitUntil(ctx, func() (bool, error) { return !c.fetchBucket(bucketName).Directory.IsBusy(), nil })
 	})
@@ -191,7 +192,7 @@ func runTransfer(tb testing.TB, objectCount, clientCount int) {
 		time.Sleep(time.Since(startedAt))
 		return nil
 	})
-	require.Equal(tb, metadata.NewDirectory(destination).Ranges, c.fetchBucket(bucketName).Directory.Ranges)
+	require.Equal(tb, bucketmeta.NewDirectory(destination).Ranges, c.fetchBucket(bucketName).Directory.Ranges)
 	require.Len(tb, c.listKeys(bucketName), int(writtenCount.Load()))
 }
 
@@ -201,8 +202,8 @@ func (c *scaleCluster) setSplitObjects(splitCount int64) {
 	})
 }
 
-func (c *scaleCluster) fetchBucket(name string) metadata.Bucket {
-	bucket, err := metadata.GetBucket.Call(c.tb.Context(), c.client.Router, metadata.RootTablet, name)
+func (c *scaleCluster) fetchBucket(name string) bucketmeta.Bucket {
+	bucket, err := bucketmeta.GetBucket.Call(c.tb.Context(), c.client.Router, metadata.RootTablet, name)
 	require.NoError(c.tb, err)
 	return bucket
 }

@@ -17,7 +17,10 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/bucketmeta"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/server"
+	"restripe/internal/shard"
 	"restripe/internal/tablet"
 )
 
@@ -65,29 +68,29 @@ func runOnAllCores(taskCount int, task func(index int) error) error {
 }
 
 // createVolume imports an open, audited volume with the default profile and one slot on each of slotNodes.
-func createVolume(batch *tablet.ImportBatch, id tablet.ID, settings metadata.Settings, slotNodes []cluster.Node) (metadata.Volume, error) {
+func createVolume(batch *tablet.ImportBatch, id tablet.ID, settings metadata.Settings, slotNodes []cluster.Node) (volumemeta.Volume, error) {
 	now := time.Now()
-	volume := metadata.Volume{Code: settings.Code, Profile: settings.DefaultProfile, CreatedAt: now, Verified: metadata.ScrubMark{Time: now}}
+	volume := volumemeta.Volume{Code: settings.Code, Profile: settings.DefaultProfile, CreatedAt: now, Verified: volumemeta.ScrubMark{Time: now}}
 	for _, role := range volume.Code.ListRoles(volume.Profile) {
 		node := slotNodes[volume.Code.GetSlot(role)]
-		volume.Shards = append(volume.Shards, metadata.Shard{Number: volume.ShardCount, Role: role, Node: node.ID, AuditedEpoch: node.Epoch, IsTrimmed: true})
+		volume.Shards = append(volume.Shards, volumemeta.Shard{Number: volume.ShardCount, Role: role, Node: node.ID, AuditedEpoch: node.Epoch, IsTrimmed: true})
 		volume.ShardCount++
 	}
 	volume.SortShards()
 	err := batch.RunTransaction(func(transaction *tablet.Transaction) error {
-		_, err := metadata.CreateVolume(transaction, id, 0, &volume, 1)
+		_, err := volumemeta.CreateVolume(transaction, id, 0, &volume, 1)
 		return err
 	})
 	return volume, err
 }
 
-func sealVolume(batch *tablet.ImportBatch, volume metadata.Volume) error {
+func sealVolume(batch *tablet.ImportBatch, volume volumemeta.Volume) error {
 	return batch.RunTransaction(func(transaction *tablet.Transaction) error {
-		current, err := metadata.ReadVolume(transaction, volume.ID)
+		current, err := volumemeta.ReadVolume(transaction, volume.ID)
 		if volume.IsSealed = true; err != nil {
 			return err
 		}
-		return metadata.SwapVolume(transaction, current, &volume)
+		return volumemeta.SwapVolume(transaction, current, &volume)
 	})
 }
 
@@ -97,7 +100,7 @@ func formatKey(index int) string {
 }
 
 // importObject imports the object formatKey(index). It is empty if extent is nil.
-func importObject(batch *tablet.ImportBatch, bucket metadata.BucketID, index int, extent *metadata.Extent) error {
+func importObject(batch *tablet.ImportBatch, bucket bucketmeta.BucketID, index int, extent *shard.Extent) error {
 	request := metadata.CommitObjectRequest{}
 	request.Bucket, request.Key, request.Content, request.Extent = bucket, formatKey(index), metadata.NewContentID(), extent
 	// The time in a content ID is the first 6 bytes.

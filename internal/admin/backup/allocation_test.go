@@ -7,7 +7,7 @@ import (
 
 	"restripe/internal/base/qos"
 	"restripe/internal/erasure"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/shard"
 	"restripe/internal/storage/shardstore"
 )
@@ -41,10 +41,10 @@ func TestCorruptBlockLowersTheToleranceOfACopiedRow(t *testing.T) {
 	require.NoError(t, err)
 	s := &tabletSurvey{
 		survey: found, impairedRows: newScratchTable[impairedRow](volume.scratch),
-		volumes: map[shard.VolumeID]*metadata.Volume{packedVolume: {ID: packedVolume, Code: volume.code, Profile: wideProfile}},
+		volumes: map[shard.VolumeID]*volumemeta.Volume{packedVolume: {ID: packedVolume, Code: volume.code, Profile: wideProfile}},
 	}
 	require.NoError(t, s.verifyCopiedRow(volume.ctx, extent, newScratchTable[struct{}](volume.scratch)))
-	impaired, _, err := s.impairedRows.getEntry(encodeRowAddress(metadata.GetRowAddress(extent)))
+	impaired, _, err := s.impairedRows.getEntry(encodeRowAddress(volumemeta.GetRowAddress(extent)))
 	require.NoError(t, err)
 	require.Equal(t, 2, impaired.Tolerance)
 }

@@ -14,6 +14,7 @@ import (
 	"restripe/internal/config"
 	"restripe/internal/control/coordinator"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/rpc/rpctest"
 )
 
@@ -35,7 +36,7 @@ func TestClaimToleratesLostRepliesOfAMinority(t *testing.T) {
 			for index, firstResult := range testCase.firstResults {
 				endpoint := rpctest.StartEndpoint(t, credentials, topology.Peer{ID: topology.NodeID(index + 1)})
 				var isClaimed atomic.Bool
-				coordinator.BeginRestore.Handle(endpoint.Server, func(context.Context, metadata.RestoreEpoch) (metadata.Empty, error) {
+				coordinator.BeginRestore.Handle(endpoint.Server, func(context.Context, volumemeta.RestoreEpoch) (metadata.Empty, error) {
 					if isClaimed.Swap(true) {
 						return metadata.Empty{}, begunErr
 					}

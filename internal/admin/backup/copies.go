@@ -14,7 +14,7 @@ import (
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/qos"
 	"restripe/internal/erasure"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/shard"
 	"restripe/internal/storage"
 	"restripe/internal/storage/pack"
@@ -28,20 +28,20 @@ const checksumWindowBlocks = 1 << 16
 
 // soughtExtent is an extent of the backup whose row is lost or has less than full redundancy.
 type soughtExtent struct {
-	extent metadata.Extent
+	extent shard.Extent
 	// tolerance is that of the best position known: the extent's own row, or else that of copyRow.
 	tolerance int
 	// ownTolerance is that of the extent's own row, once copyRow is set.
 	ownTolerance int
 	// copyRow is nil until a better copy has been verified, which is at copyExtent.
 	copyRow    *foundRow
-	copyExtent metadata.Extent
+	copyExtent shard.Extent
 }
 
 // soughtRecord is the encoding of a soughtExtent.
 type soughtRecord struct {
 	_                       struct{} `cbor:",toarray"`
-	Extent, CopyExtent      metadata.Extent
+	Extent, CopyExtent      shard.Extent
 	Tolerance, OwnTolerance int
 	CopyRow                 *foundRowRecord
 }
@@ -49,7 +49,7 @@ type soughtRecord struct {
 // foundRowRecord is the encoding of a foundRow.
 type foundRowRecord struct {
 	_           struct{} `cbor:",toarray"`
-	Address     metadata.RowAddress
+	Address     volumemeta.RowAddress
 	Shape       shard.RowShape
 	Tolerance   int
 	TotalBytes  int64
@@ -78,7 +78,7 @@ func (sought *soughtExtent) UnmarshalCBOR(encoded []byte) error {
 
 // foundRow is a decodable moved row that the backup does not list.
 type foundRow struct {
-	metadata.RowAddress
+	volumemeta.RowAddress
 	shape      shard.RowShape
 	tolerance  int
 	totalBytes int64
@@ -334,7 +334,7 @@ func (search *volumeSearch) searchRow(ctx context.Context, block int64, header r
 	}
 	sources, shards, holders := search.listHolders(blocks)
 	found := &foundRow{
-		RowAddress: metadata.RowAddress{Volume: search.id, Block: block}, shape: shape, holders: holders,
+		RowAddress: volumemeta.RowAddress{Volume: search.id, Block: block}, shape: shape, holders: holders,
 		tolerance: erasure.GetFaultTolerance(shards, shape.UsedSlots), isAmbiguous: header.isAmbiguous,
 	}
 	if found.tolerance < 0 {
@@ -389,7 +389,7 @@ func (search *copySearch) isAnyMemberImproved(members []shard.Member, found *fou
 }
 
 // offerCopy requires that search.sought has key.
-func (search *copySearch) offerCopy(key []byte, found *foundRow, extent metadata.Extent) error {
+func (search *copySearch) offerCopy(key []byte, found *foundRow, extent shard.Extent) error {
 	search.mutex.Lock()
 	defer search.mutex.Unlock()
 	sought, _, err := search.sought.getEntry(key)

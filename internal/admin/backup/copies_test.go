@@ -18,6 +18,7 @@ import (
 	"restripe/internal/control/coordinator"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/rpc"
 	"restripe/internal/rpc/rpctest"
 	"restripe/internal/shard"
@@ -295,7 +296,7 @@ func TestProfileIsInferredFromFiles(t *testing.T) {
 func TestShardsAreInferredFromFiles(t *testing.T) {
 	const placeholder = 99
 	settings := metadata.NewDefaultSettings()
-	volume := metadata.NewRecoveredVolume(packedVolume, settings.Code, 1)
+	volume := volumemeta.NewRecoveredVolume(packedVolume, settings.Code, 1)
 	volume.Profile = narrowProfile
 	firstNumber := volume.ShardCount
 	data, whole, half := erasure.NewDataRole, erasure.NewParityRole(0, 0, 12), erasure.NewParityRole(0, 6, 12)

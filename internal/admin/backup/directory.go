@@ -23,6 +23,7 @@ import (
 	"restripe/internal/cluster/access"
 	"restripe/internal/control/coordinator"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/bucketmeta"
 	"restripe/internal/tablet"
 )
 
@@ -64,7 +65,7 @@ type Backup struct {
 	Manifest
 	directory  string
 	clusterMap cluster.Delta
-	buckets    []metadata.Bucket
+	buckets    []bucketmeta.Bucket
 	// removedNodeIDs includes the removed nodes that have left clusterMap.
 	removedNodeIDs []topology.NodeID
 	audit          metadata.SnapshotAudit
@@ -127,7 +128,7 @@ func (backup *Backup) verifyFiles() error {
 
 // auditSnapshots compares the object tablets with the root and with each other.
 func (backup *Backup) auditSnapshots() (err error) {
-	buckets := map[metadata.BucketID]*metadata.Bucket{}
+	buckets := map[bucketmeta.BucketID]*bucketmeta.Bucket{}
 	for index, bucket := range backup.buckets {
 		buckets[bucket.ID] = &backup.buckets[index]
 	}
@@ -149,7 +150,7 @@ func (backup *Backup) auditSnapshots() (err error) {
 }
 
 func (backup *Backup) addRootRecord(record tablet.Record) error {
-	bucket, isBucket, err := metadata.ParseBucketRecord(record)
+	bucket, isBucket, err := bucketmeta.ParseBucketRecord(record)
 	if isBucket {
 		backup.buckets = append(backup.buckets, bucket)
 		return err

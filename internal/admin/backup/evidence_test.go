@@ -8,6 +8,7 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/control/coordinator"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/shard"
 	"restripe/internal/storage"
 )
@@ -15,9 +16,9 @@ import (
 func TestOnlyPunchedBlocksAreEvidenceOfALostRow(t *testing.T) {
 	// Each key has one character for each of the 4 shards of a row: punched, on a missing node, with a device error, or stored as a hole.
 	for states, isExpectedLost := range map[string]bool{"....": true, "???.": true, "???e": false, "..?e": true, "ssss": false, ".sss": false} {
-		volume := &metadata.Volume{ID: shard.NewVolumeID(1, 1), Code: metadata.NewDefaultSettings().Code, Profile: wideProfile}
+		volume := &volumemeta.Volume{ID: shard.NewVolumeID(1, 1), Code: metadata.NewDefaultSettings().Code, Profile: wideProfile}
 		s := &tabletSurvey{
-			survey: &survey{nodes: nodeSet{}, files: map[shard.VolumeID][]shardFile{}}, volumes: map[shard.VolumeID]*metadata.Volume{volume.ID: volume},
+			survey: &survey{nodes: nodeSet{}, files: map[shard.VolumeID][]shardFile{}}, volumes: map[shard.VolumeID]*volumemeta.Volume{volume.ID: volume},
 			inspectVolume: func(shard.VolumeID) ([]shard.Ranges, error) { return make([]shard.Ranges, len(states)), nil },
 			verifyBlock:   func(file storage.Location, _ int64) (bool, error) { return states[file.Shard.Number] == 's', nil },
 			impairedRows:  newScratchTable[impairedRow](newTestScratchDatabase(t)),
@@ -26,7 +27,7 @@ func TestOnlyPunchedBlocksAreEvidenceOfALostRow(t *testing.T) {
 			if !role.IsStored(1) {
 				continue
 			}
-			entry := metadata.Shard{Number: uint32(len(volume.Shards)), Role: role, Node: topology.NodeID(len(volume.Shards) + 1)}
+			entry := volumemeta.Shard{Number: uint32(len(volume.Shards)), Role: role, Node: topology.NodeID(len(volume.Shards) + 1)}
 			if volume.Shards = append(volume.Shards, entry); states[entry.Number] != '?' {
 				s.nodes[entry.Node] = coordinator.RestoreState{}
 				s.addFiles(entry.Node, []shard.ID{volume.GetShardID(entry)})
@@ -38,7 +39,7 @@ func TestOnlyPunchedBlocksAreEvidenceOfALostRow(t *testing.T) {
 		isLost, err := s.IsRowLost(volume.ID, shard.Range{Count: 1}, 1)
 		require.NoError(t, err)
 		require.Equal(t, isExpectedLost, isLost, states)
-		_, isImpaired, err := s.impairedRows.getEntry(encodeRowAddress(metadata.RowAddress{Volume: volume.ID}))
+		_, isImpaired, err := s.impairedRows.getEntry(encodeRowAddress(volumemeta.RowAddress{Volume: volume.ID}))
 		require.NoError(t, err)
 		require.True(t, isImpaired, "a moved copy is sought for %s", states)
 	}

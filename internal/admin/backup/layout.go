@@ -7,7 +7,7 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/erasure"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 )
 
 // inferProfile returns the profile for a volume of which only files are known. It is at least as tolerant as the policy and
@@ -38,7 +38,7 @@ func strengthenProfile(profile erasure.Profile, role erasure.Role) erasure.Profi
 // inferShards lists files in volume, whose profile is set. Each slot goes to the node of its file that holds the most of rows, unless
 // that node has another slot of the stripe. All other files become retiring shards, which serve reads and repair. A role without a file gets a new number, so that the
 // audit finds what it lacks. A slot without any goes to placeholder, a node that is gone, so that repair places it.
-func inferShards(volume *metadata.Volume, files []shardFile, rows []*foundRow, placeholder topology.NodeID) {
+func inferShards(volume *volumemeta.Volume, files []shardFile, rows []*foundRow, placeholder topology.NodeID) {
 	roles := volume.Code.ListRoles(volume.Profile)
 	heldRowCounts := map[shardFile]int{}
 	for index, file := range files {
@@ -53,7 +53,7 @@ func inferShards(volume *metadata.Volume, files []shardFile, rows []*foundRow, p
 		return cmp.Or(cmp.Compare(heldRowCounts[b], heldRowCounts[a]), cmp.Compare(b.number, a.number))
 	})
 	for _, role := range roles {
-		entry := metadata.Shard{Role: role, Node: placeholder}
+		entry := volumemeta.Shard{Role: role, Node: placeholder}
 		if index := slices.IndexFunc(ranked, func(file shardFile) bool {
 			return volume.Code.GetSlot(file.role) == volume.Code.GetSlot(role) && slices.Contains(roles, file.role) && !hasOtherSlotInStripe(volume, file)
 		}); index >= 0 {
@@ -71,9 +71,9 @@ func inferShards(volume *metadata.Volume, files []shardFile, rows []*foundRow, p
 }
 
 // hasOtherSlotInStripe reports whether volume.Shards gives the node of file another slot that shares a stripe with the file's.
-func hasOtherSlotInStripe(volume *metadata.Volume, file shardFile) bool {
+func hasOtherSlotInStripe(volume *volumemeta.Volume, file shardFile) bool {
 	slot, dataCount := volume.Code.GetSlot(file.role), volume.Profile.DataCount
-	return slices.ContainsFunc(volume.Shards, func(entry metadata.Shard) bool {
+	return slices.ContainsFunc(volume.Shards, func(entry volumemeta.Shard) bool {
 		otherSlot := volume.Code.GetSlot(entry.Role)
 		return entry.Node == file.node && otherSlot != slot && (!entry.Role.IsData() || !file.role.IsData() || otherSlot/dataCount == slot/dataCount)
 	})
@@ -82,11 +82,11 @@ func hasOtherSlotInStripe(volume *metadata.Volume, file shardFile) bool {
 // addUnlistedFiles adds those of files that volume does not list as retiring shards. Such a file may be the repaired
 // copy of a corrupt shard that volume lists, so the volume then counts as never scrubbed. Parity of a more tolerant profile
 // retires only after the checks of a merge.
-func addUnlistedFiles(volume *metadata.Volume, files []shardFile) {
+func addUnlistedFiles(volume *volumemeta.Volume, files []shardFile) {
 	for _, file := range files {
 		if !volume.HasShard(file.number) {
-			volume.Retiring = append(volume.Retiring, metadata.Shard{Number: file.number, Role: file.role, Node: file.node, HasMissedScrub: true})
-			volume.Verified, volume.Scrub = metadata.ScrubMark{}, nil
+			volume.Retiring = append(volume.Retiring, volumemeta.Shard{Number: file.number, Role: file.role, Node: file.node, HasMissedScrub: true})
+			volume.Verified, volume.Scrub = volumemeta.ScrubMark{}, nil
 			if strengthenProfile(volume.Profile, file.role) != volume.Profile {
 				volume.RetiringProfile = new(strengthenProfile(*cmp.Or(volume.RetiringProfile, &volume.Profile), file.role))
 			}

@@ -8,10 +8,11 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 )
 
 func TestInferredSlotsOfAStripeHaveDistinctNodes(t *testing.T) {
-	volume := metadata.NewRecoveredVolume(packedVolume, metadata.NewDefaultSettings().Code, 1)
+	volume := volumemeta.NewRecoveredVolume(packedVolume, metadata.NewDefaultSettings().Code, 1)
 	volume.Profile = narrowProfile
 	data, parity := erasure.NewDataRole, erasure.NewParityRole(0, 0, 12)
 	// Node 1 has files of both stripes, node 2 a copy of one of them, and node 3 data and parity.

@@ -8,6 +8,7 @@ import (
 	"restripe/internal/config"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/shard"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/table"
@@ -23,7 +24,7 @@ func (r *restorer) restoreMoves(ctx context.Context, id tablet.ID, survey *table
 		return err
 	}
 	err = r.visitRecords(id, func(record tablet.Record) error {
-		member, isExtent, err := metadata.ParseExtentRecord(record)
+		member, isExtent, err := volumemeta.ParseExtentRecord(record)
 		if err != nil || !isExtent {
 			return err
 		}
@@ -34,7 +35,7 @@ func (r *restorer) restoreMoves(ctx context.Context, id tablet.ID, survey *table
 		if err != nil {
 			return err
 		}
-		impaired, isImpaired, err := survey.impairedRows.getEntry(encodeRowAddress(metadata.GetRowAddress(member.Extent)))
+		impaired, isImpaired, err := survey.impairedRows.getEntry(encodeRowAddress(volumemeta.GetRowAddress(member.Extent)))
 		if !isImpaired {
 			return err
 		}
@@ -49,7 +50,7 @@ func (r *restorer) restoreMoves(ctx context.Context, id tablet.ID, survey *table
 	copies := newScratchTable[chosenCopy](r.scratch)
 	err = search.sought.visitEntries(func(key []byte, sought *soughtExtent) error {
 		if sought.copyRow == nil {
-			return survey.countRowIfLost(metadata.GetRowAddress(sought.extent))
+			return survey.countRowIfLost(volumemeta.GetRowAddress(sought.extent))
 		}
 		r.survey.movedExtentCount.Add(1)
 		return copies.putEntry(table.AppendInteger(encodeRowAddress(sought.copyRow.RowAddress), sought.copyExtent.Offset), chosenCopy{Key: key, Sought: sought})
@@ -68,7 +69,7 @@ type chosenCopy struct {
 }
 
 // countRowIfLost adds a lost row to lostRowCount. It clears the row's IsLost, so that its other members do not count it again.
-func (s *tabletSurvey) countRowIfLost(address metadata.RowAddress) error {
+func (s *tabletSurvey) countRowIfLost(address volumemeta.RowAddress) error {
 	impaired, _, err := s.impairedRows.getEntry(encodeRowAddress(address))
 	if !impaired.IsLost {
 		return err
@@ -81,7 +82,7 @@ func (s *tabletSurvey) countRowIfLost(address metadata.RowAddress) error {
 // storeChosenCopies requires at least one copy, and keys that sort by volume, block and offset. It holds those of one volume in memory.
 func (r *restorer) storeChosenCopies(ctx context.Context, survey *tabletSurvey, copies *scratchTable[chosenCopy]) error {
 	var rows []*foundRow
-	members := map[*foundRow][]metadata.MovedMember{}
+	members := map[*foundRow][]volumemeta.MovedMember{}
 	err := copies.visitEntries(func(_ []byte, chosen chosenCopy) error {
 		row := chosen.Sought.copyRow
 		if len(rows) > 0 && rows[0].Volume != row.Volume {
@@ -95,7 +96,7 @@ func (r *restorer) storeChosenCopies(ctx context.Context, survey *tabletSurvey, 
 			rows = append(rows, row)
 		}
 		row = rows[len(rows)-1]
-		members[row] = append(members[row], metadata.MovedMember{Member: metadata.Member{Key: chosen.Key, Extent: chosen.Sought.extent}, NewExtent: chosen.Sought.copyExtent})
+		members[row] = append(members[row], volumemeta.MovedMember{Member: volumemeta.Member{Key: chosen.Key, Extent: chosen.Sought.extent}, NewExtent: chosen.Sought.copyExtent})
 		return nil
 	})
 	if err != nil {
@@ -105,7 +106,7 @@ func (r *restorer) storeChosenCopies(ctx context.Context, survey *tabletSurvey, 
 }
 
 // storeRecoveredRows takes the rows of one volume. Each is a transaction of its own, and they share counters of old rows, so they commit in turn.
-func (r *restorer) storeRecoveredRows(ctx context.Context, survey *tabletSurvey, rows []*foundRow, members map[*foundRow][]metadata.MovedMember) error {
+func (r *restorer) storeRecoveredRows(ctx context.Context, survey *tabletSurvey, rows []*foundRow, members map[*foundRow][]volumemeta.MovedMember) error {
 	id := rows[0].Volume
 	var batch metadata.RestoreBatch
 	volume, isListed := survey.volumes[id]
@@ -114,13 +115,13 @@ func (r *restorer) storeRecoveredRows(ctx context.Context, survey *tabletSurvey,
 		batch.RecoveredVolume = volume
 	}
 	for _, row := range rows {
-		batch.RecoveredRow = &metadata.RecoveredRow{Members: members[row], TotalBytes: row.totalBytes}
+		batch.RecoveredRow = &volumemeta.RecoveredRow{Members: members[row], TotalBytes: row.totalBytes}
 		if err := r.storeBatch(ctx, tablet.ID(id.GetTablet()), batch); err != nil {
 			return err
 		}
 		batch.RecoveredVolume = nil
 		for index, file := range r.survey.files[id] {
-			if row.holders[index] && slices.ContainsFunc(volume.Shards, func(entry metadata.Shard) bool { return entry.Number == file.number }) {
+			if row.holders[index] && slices.ContainsFunc(volume.Shards, func(entry volumemeta.Shard) bool { return entry.Number == file.number }) {
 				r.survey.unknownBlockCount.Add(-row.shape.ChunkBlocks)
 			}
 		}
@@ -128,8 +129,8 @@ func (r *restorer) storeRecoveredRows(ctx context.Context, survey *tabletSurvey,
 	return nil
 }
 
-func (r *restorer) newRecoveredVolume(id shard.VolumeID, rows []*foundRow) *metadata.Volume {
-	volume := metadata.NewRecoveredVolume(id, r.clusterMap.Config.Settings.Code, r.epoch)
+func (r *restorer) newRecoveredVolume(id shard.VolumeID, rows []*foundRow) *volumemeta.Volume {
+	volume := volumemeta.NewRecoveredVolume(id, r.clusterMap.Config.Settings.Code, r.epoch)
 	volume.CreatedAt = r.StartedAt
 	files := r.survey.files[id]
 	for _, file := range files {
@@ -140,7 +141,7 @@ func (r *restorer) newRecoveredVolume(id shard.VolumeID, rows []*foundRow) *meta
 	}
 	volume.Profile = inferProfile(volume.Code, files, r.getPolicyProfile(files), r.countStorageNodes())
 	inferShards(&volume, files, rows, r.placeholderNode)
-	if slices.ContainsFunc(volume.Shards, func(entry metadata.Shard) bool { return entry.Node == r.placeholderNode }) {
+	if slices.ContainsFunc(volume.Shards, func(entry volumemeta.Shard) bool { return entry.Node == r.placeholderNode }) {
 		r.volumeNodes.Store(r.placeholderNode, struct{}{})
 	}
 	return &volume

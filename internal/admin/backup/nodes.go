@@ -21,6 +21,7 @@ import (
 	"restripe/internal/config"
 	"restripe/internal/control/coordinator"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/rpc"
 )
 
@@ -254,19 +255,19 @@ func (nodes nodeSet) listMissingNodes(backupNodes []cluster.Node, maxMissingCoun
 }
 
 // selectEpoch returns the epoch that follows backupEpoch and all that the nodes have seen.
-func (nodes nodeSet) selectEpoch(backupEpoch metadata.RestoreEpoch) (metadata.RestoreEpoch, error) {
+func (nodes nodeSet) selectEpoch(backupEpoch volumemeta.RestoreEpoch) (volumemeta.RestoreEpoch, error) {
 	epoch := backupEpoch + 1
 	for _, node := range nodes {
 		epoch = max(epoch, node.Epoch+1)
 	}
-	if epoch > metadata.MaxRestoreEpoch {
-		return 0, errkind.Invalid.Errorf("the cluster has had the maximum of %d restores", metadata.MaxRestoreEpoch)
+	if epoch > volumemeta.MaxRestoreEpoch {
+		return 0, errkind.Invalid.Errorf("the cluster has had the maximum of %d restores", volumemeta.MaxRestoreEpoch)
 	}
 	return epoch, nil
 }
 
 // beginEpoch records epoch on the nodes with the metadata role, or on all others.
-func (nodes nodeSet) beginEpoch(ctx context.Context, client *rpc.Client, epoch metadata.RestoreEpoch, hasMetadataRole bool) error {
+func (nodes nodeSet) beginEpoch(ctx context.Context, client *rpc.Client, epoch volumemeta.RestoreEpoch, hasMetadataRole bool) error {
 	infos := slices.DeleteFunc(nodes.listInfos(), func(info cluster.NodeInfo) bool { return info.HasRole(config.RoleMetadata) != hasMetadataRole })
 	var unconfirmedCount atomic.Int64
 	return runOnNodes(ctx, infos, func(callCtx context.Context, info cluster.NodeInfo) (err error) {

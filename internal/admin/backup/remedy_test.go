@@ -13,6 +13,7 @@ import (
 	"restripe/internal/config"
 	"restripe/internal/control/coordinator"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/rpc/rpctest"
 )
 
@@ -22,7 +23,7 @@ func TestFailedRestoreDoesNotAdviseEmptyingTheServersOfAnother(t *testing.T) {
 		return coordinator.RestoreState{Epoch: 2}, nil
 	})
 	for _, testCase := range []struct {
-		epoch          metadata.RestoreEpoch
+		epoch          volumemeta.RestoreEpoch
 		kind           errkind.Kind
 		expectedRemedy string
 	}{

@@ -10,14 +10,15 @@ import (
 	"restripe/internal/control/coordinator"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/shard"
 )
 
 func TestRowIsLostOnlyIfNoReturningNodeCanHelp(t *testing.T) {
 	code := metadata.NewDefaultSettings().Code
-	var listed []metadata.Shard
+	var listed []volumemeta.Shard
 	for _, role := range code.ListRoles(erasure.Profile{DataCount: 12, ParityCount: 3}) {
-		listed = append(listed, metadata.Shard{Role: role, Node: topology.NodeID(code.GetSlot(role))})
+		listed = append(listed, volumemeta.Shard{Role: role, Node: topology.NodeID(code.GetSlot(role))})
 	}
 	// Slots 0 to 11 hold data. Each string has one character per slot: the row is held, a hole, or on a missing node.
 	for _, testCase := range []struct {

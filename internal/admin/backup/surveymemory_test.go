@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/shard"
 )
 
@@ -21,18 +21,18 @@ func TestRestoreMemoryIsIndependentOfTheMovedRows(t *testing.T) {
 	// At this rate the heap profile has nearly every block of Pebble's cache. One that it lacks counts as growth.
 	defer func(previousRate int) { runtime.MemProfileRate = previousRate }(runtime.MemProfileRate)
 	runtime.MemProfileRate = 512
-	volume := &metadata.Volume{ID: 1, Profile: wideProfile}
+	volume := &volumemeta.Volume{ID: 1, Profile: wideProfile}
 	scratch := newTestScratchDatabase(t)
 	search := &copySearch{sought: newScratchTable[*soughtExtent](scratch)}
 	s := &tabletSurvey{
-		survey: &survey{}, volumes: map[shard.VolumeID]*metadata.Volume{volume.ID: volume}, impairedRows: newScratchTable[impairedRow](scratch),
+		survey: &survey{}, volumes: map[shard.VolumeID]*volumemeta.Volume{volume.ID: volume}, impairedRows: newScratchTable[impairedRow](scratch),
 		inspectVolume: func(shard.VolumeID) ([]shard.Ranges, error) { return nil, nil },
 	}
 	initialBytes := measureUnboundedHeapBytes(t, scratch)
 	for block := range int64(rowCount) {
 		_, err := s.IsRowLost(volume.ID, shard.Range{Start: block, Count: 1}, 1)
 		require.NoError(t, err)
-		address := metadata.RowAddress{Volume: packedVolume, Block: block}
+		address := volumemeta.RowAddress{Volume: packedVolume, Block: block}
 		require.NoError(t, search.sought.putEntry(encodeRowAddress(address), &soughtExtent{tolerance: -1}))
 		require.NoError(t, search.offerCopy(encodeRowAddress(address), &foundRow{RowAddress: address}, shard.Extent{Volume: packedVolume, Block: block}))
 	}

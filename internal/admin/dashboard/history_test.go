@@ -8,7 +8,7 @@ import (
 
 	"restripe/internal/admin"
 	"restripe/internal/base/timewindow"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/telemetry"
 )
 
@@ -47,7 +47,7 @@ func TestWaveRateAndTimeLeft(t *testing.T) {
 	newWave := func(id uint64, state string, convertedBytes, networkBytes, minimumBytes int64) *admin.ConversionReport {
 		return &admin.ConversionReport{
 			WaveID: id, State: state, LogicalBytes: 1000, ConvertedBytes: convertedBytes,
-			Measured: metadata.Traffic{NetworkBytes: networkBytes}, Minimum: metadata.Traffic{NetworkBytes: minimumBytes},
+			Measured: volumemeta.Traffic{NetworkBytes: networkBytes}, Minimum: volumemeta.Traffic{NetworkBytes: minimumBytes},
 		}
 	}
 	withVolumes := func(wave *admin.ConversionReport, volumeCount int) *admin.ConversionReport {

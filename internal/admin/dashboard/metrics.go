@@ -4,7 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"restripe/internal/admin"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 )
 
 var waveStates = []string{
@@ -206,7 +206,7 @@ func (gauges gaugeWriter) writeWave(wave *admin.ConversionReport, latest point) 
 	}
 	gauges.write("restripe_wave_logical_bytes", "Logical bytes that the latest wave covers.", float64(wave.LogicalBytes), nil)
 	gauges.write("restripe_wave_converted_bytes", "Logical bytes that the latest wave has converted.", float64(wave.ConvertedBytes), nil)
-	for cost, traffic := range map[string]metadata.Traffic{"measured": wave.Measured, "minimum": wave.Minimum, "full_rewrite": wave.FullRewrite} {
+	for cost, traffic := range map[string]volumemeta.Traffic{"measured": wave.Measured, "minimum": wave.Minimum, "full_rewrite": wave.FullRewrite} {
 		for resource, byteCount := range map[string]int64{"network": traffic.NetworkBytes, "disk_read": traffic.DiskReadBytes, "disk_write": traffic.DiskWriteBytes} {
 			gauges.write("restripe_wave_traffic_bytes", "Bytes that the latest wave has moved, and its totals at the minimum and as a full rewrite.",
 				float64(byteCount), labels{"cost": cost, "resource": resource})

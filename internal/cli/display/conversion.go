@@ -15,7 +15,7 @@ import (
 
 	"restripe/internal/admin"
 	"restripe/internal/control/reporting"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 )
 
 // referenceChunkCount is the number of logical chunks per which the design states costs.
@@ -122,14 +122,14 @@ func PrintConversion(output io.Writer, report *admin.ConversionReport) {
 	fmt.Fprintf(table, "\tDISK READ\tDISK WRITE\tNETWORK\tCHUNKS PER %d (READ, WRITE, NETWORK)\n", referenceChunkCount)
 	for _, row := range []struct {
 		name      string
-		traffic   metadata.Traffic
+		traffic   volumemeta.Traffic
 		isVisible bool
 	}{
 		{"measured", report.Measured, report.State != admin.ConversionPlanned},
 		{"minimum", report.Minimum, true},
 		{"full rewrite", report.FullRewrite, true},
-		{"repair", report.Repair, report.Repair != metadata.Traffic{}},
-		{"scrub", report.Scrub, report.Scrub != metadata.Traffic{}},
+		{"repair", report.Repair, report.Repair != volumemeta.Traffic{}},
+		{"scrub", report.Scrub, report.Scrub != volumemeta.Traffic{}},
 	} {
 		if row.isVisible {
 			fmt.Fprintf(table, "  %s\t%s\t%s\t%s\t%s\n", row.name, FormatBytes(row.traffic.DiskReadBytes), FormatBytes(row.traffic.DiskWriteBytes),
@@ -188,7 +188,7 @@ func printShortfalls(output io.Writer, shortfalls []reporting.SpaceShortfall) {
 	}
 }
 
-func formatChunkCounts(traffic metadata.Traffic, logicalBytes int64) string {
+func formatChunkCounts(traffic volumemeta.Traffic, logicalBytes int64) string {
 	if logicalBytes == 0 {
 		return "-"
 	}

@@ -8,7 +8,7 @@ import (
 
 	"restripe/internal/admin"
 	"restripe/internal/erasure"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 )
 
 func TestPrintConversion(t *testing.T) {
@@ -16,10 +16,10 @@ func TestPrintConversion(t *testing.T) {
 	report := &admin.ConversionReport{
 		State: admin.ConversionFinished, Targets: map[string]erasure.Profile{"c0": {DataCount: 6, ParityCount: 3}},
 		LogicalBytes: 12 * chunkBytes, StoredBytesChange: 3 * chunkBytes, DurationSeconds: 1.5,
-		Measured:    metadata.Traffic{DiskReadBytes: 6 * chunkBytes, DiskWriteBytes: 3 * chunkBytes, NetworkBytes: 8.25 * chunkBytes},
-		Minimum:     metadata.Traffic{DiskReadBytes: 6 * chunkBytes, DiskWriteBytes: 3 * chunkBytes, NetworkBytes: 8 * chunkBytes},
-		FullRewrite: metadata.Traffic{DiskReadBytes: 12 * chunkBytes, DiskWriteBytes: 18 * chunkBytes, NetworkBytes: 30 * chunkBytes},
-		Scrub:       metadata.Traffic{DiskReadBytes: chunkBytes},
+		Measured:    volumemeta.Traffic{DiskReadBytes: 6 * chunkBytes, DiskWriteBytes: 3 * chunkBytes, NetworkBytes: 8.25 * chunkBytes},
+		Minimum:     volumemeta.Traffic{DiskReadBytes: 6 * chunkBytes, DiskWriteBytes: 3 * chunkBytes, NetworkBytes: 8 * chunkBytes},
+		FullRewrite: volumemeta.Traffic{DiskReadBytes: 12 * chunkBytes, DiskWriteBytes: 18 * chunkBytes, NetworkBytes: 30 * chunkBytes},
+		Scrub:       volumemeta.Traffic{DiskReadBytes: chunkBytes},
 	}
 	var output strings.Builder
 	PrintConversion(&output, report)

@@ -6,7 +6,6 @@ import (
 
 	"restripe/internal/base/errkind"
 	"restripe/internal/config"
-	"restripe/internal/metadata"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/table"
 )
@@ -129,7 +128,7 @@ func resetCustomer(transaction *tablet.Transaction, name string) (Customer, erro
 
 // StoreRemainingBytes stores that field of measured, except for a customer whose quota has changed meanwhile.
 func StoreRemainingBytes(ctx context.Context, leader *tablet.Leader, measured []Customer) error {
-	return metadata.UpdateLocally(ctx, leader, keyLockKey, func(transaction *tablet.Transaction) error {
+	return tablet.UpdateLocally(ctx, leader, keyLockKey, func(transaction *tablet.Transaction) error {
 		var changes Changes
 		for _, measurement := range measured {
 			customer, _, err := customerTable.Get(transaction, []byte(measurement.Name))

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/base/errkind"
-	"restripe/internal/metadata"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/tablettest"
 )
@@ -32,7 +31,7 @@ func runUpdate[Request, Response any](
 
 func (f storeFixture) putKey(key Key) {
 	update := func(transaction *tablet.Transaction) error { return PutKey(transaction, key) }
-	require.NoError(f.t, metadata.UpdateLocally(f.t.Context(), f.leader, "", update))
+	require.NoError(f.t, tablet.UpdateLocally(f.t.Context(), f.leader, "", update))
 }
 
 // syncReplica returns the number of records that the replica has needed.

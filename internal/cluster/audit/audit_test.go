@@ -11,7 +11,6 @@ import (
 
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster/access"
-	"restripe/internal/metadata"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/table"
 	"restripe/internal/tablet/tablettest"
@@ -64,7 +63,7 @@ func TestLogDeletesItsOldestEvents(t *testing.T) {
 	leader := tablettest.StartLeader(t)
 	event := Event{Sequence: 1, Method: "test.Change", Arguments: strings.Repeat("a", maxPageBytes/2)}
 	for range eventCount {
-		require.NoError(t, metadata.UpdateLocally(t.Context(), leader, "", func(transaction *tablet.Transaction) error {
+		require.NoError(t, tablet.UpdateLocally(t.Context(), leader, "", func(transaction *tablet.Transaction) error {
 			return appendEvent(transaction, event, retainedCount*event.countBytes())
 		}))
 	}

@@ -72,7 +72,7 @@ func (recorder *Recorder) RecordExport(ctx context.Context, leader *tablet.Leade
 }
 
 func (recorder *Recorder) commitEvent(ctx context.Context, leader *tablet.Leader, call tablet.Call) error {
-	return metadata.UpdateLocally(ctx, leader, logLockKey, func(transaction *tablet.Transaction) error {
+	return tablet.UpdateLocally(ctx, leader, logLockKey, func(transaction *tablet.Transaction) error {
 		return appendEvent(transaction, recorder.newEvent(leader, call), maxLogBytes)
 	})
 }

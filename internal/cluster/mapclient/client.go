@@ -17,6 +17,7 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/rpc"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/routing"
@@ -46,7 +47,7 @@ const (
 type Publication struct {
 	Tablet cluster.Tablet
 	// RestoreEpoch is that of the leader's replica. The membership indexes of different epochs cannot be compared.
-	RestoreEpoch metadata.RestoreEpoch
+	RestoreEpoch volumemeta.RestoreEpoch
 }
 
 // Client routes calls to tablets and caches the map.
@@ -54,7 +55,7 @@ type Client struct {
 	RPC    *rpc.Client
 	Router *routing.Router
 	// CheckRestoreEpoch, if set before the first call, can refuse each answer of the root.
-	CheckRestoreEpoch func(cached *cluster.Map, epoch metadata.RestoreEpoch) error
+	CheckRestoreEpoch func(cached *cluster.Map, epoch volumemeta.RestoreEpoch) error
 
 	seeds             []topology.Peer
 	syncs             coalesce.Batcher[metadata.Empty, *cluster.Map]
@@ -207,17 +208,17 @@ func (client *Client) SyncMapToVersion(ctx context.Context, version uint64) (*cl
 
 // SyncMapForVolume refreshes the map if the volume names a node or an epoch that the map lacks. If that
 // fails, those nodes count as down. It waits for a failover of the root only if it lacks a node's address.
-func (client *Client) SyncMapForVolume(ctx context.Context, volume *metadata.Volume) {
+func (client *Client) SyncMapForVolume(ctx context.Context, volume *volumemeta.Volume) {
 	nodes := client.GetMap().Nodes
-	if !client.SyncMapForAddresses(ctx, volume) && slices.ContainsFunc(volume.Shards, func(entry metadata.Shard) bool { return entry.AuditedEpoch > nodes[entry.Node].Epoch }) {
+	if !client.SyncMapForAddresses(ctx, volume) && slices.ContainsFunc(volume.Shards, func(entry volumemeta.Shard) bool { return entry.AuditedEpoch > nodes[entry.Node].Epoch }) {
 		client.TrySyncMap(ctx)
 	}
 }
 
 // SyncMapForAddresses refreshes the map if it lacks the address of one of the volume's nodes, and reports whether it tried.
-func (client *Client) SyncMapForAddresses(ctx context.Context, volume *metadata.Volume) bool {
+func (client *Client) SyncMapForAddresses(ctx context.Context, volume *volumemeta.Volume) bool {
 	nodes := client.GetMap().Nodes
-	isIncomplete := slices.ContainsFunc(volume.Shards, func(entry metadata.Shard) bool { return nodes[entry.Node].Address == "" })
+	isIncomplete := slices.ContainsFunc(volume.Shards, func(entry volumemeta.Shard) bool { return nodes[entry.Node].Address == "" })
 	if isIncomplete {
 		_, _ = client.SyncMap(ctx)
 	}

@@ -12,6 +12,7 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/rpc/rpctest"
 	"restripe/internal/tablet"
 )
@@ -25,7 +26,7 @@ func startEpochRoot(t *testing.T, epoch *atomic.Uint32) *Client {
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, host.Close()) })
 	GetDelta.Handle(host, func(_ context.Context, _ *tablet.Leader, _ tablet.RequestID, since uint64) (cluster.Delta, error) {
-		delta := cluster.Delta{Version: 100 - uint64(epoch.Load()), RestoreEpoch: metadata.RestoreEpoch(epoch.Load())}
+		delta := cluster.Delta{Version: 100 - uint64(epoch.Load()), RestoreEpoch: volumemeta.RestoreEpoch(epoch.Load())}
 		if since < delta.Version {
 			delta.Config = &cluster.Config{FormatVersion: cluster.FormatVersion, Restore: cluster.Restore{Epoch: delta.RestoreEpoch}}
 			delta.Nodes = []cluster.Node{{NodeInfo: cluster.NodeInfo{ID: topology.NodeID(delta.Version)}}}

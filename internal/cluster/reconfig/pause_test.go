@@ -10,7 +10,7 @@ import (
 	"restripe/internal/base/errkind"
 	"restripe/internal/cluster"
 	"restripe/internal/erasure"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 )
 
 func TestPauseNeedsNoWaveAndOutlastsOne(t *testing.T) {
@@ -23,8 +23,8 @@ func TestPauseNeedsNoWaveAndOutlastsOne(t *testing.T) {
 		require.NoError(t, SetWaveState(clusterMap, end))
 		require.Equal(t, []string{"old"}, clusterMap.ListPausedCohorts())
 	}
-	require.True(t, clusterMap.IsVolumePaused(&metadata.Volume{Shards: []metadata.Shard{{Node: 2}, {Node: 1}}}), "a shared volume")
-	require.False(t, clusterMap.IsVolumePaused(&metadata.Volume{Shards: []metadata.Shard{{Node: 2}}}))
+	require.True(t, clusterMap.IsVolumePaused(&volumemeta.Volume{Shards: []volumemeta.Shard{{Node: 2}, {Node: 1}}}), "a shared volume")
+	require.False(t, clusterMap.IsVolumePaused(&volumemeta.Volume{Shards: []volumemeta.Shard{{Node: 2}}}))
 	require.NoError(t, SetWaveState(clusterMap, cluster.WaveRunning, "old"))
 	require.Zero(t, clusterMap.Pause)
 }

@@ -13,6 +13,7 @@ import (
 	"restripe/internal/config"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 )
 
 var (
@@ -63,7 +64,7 @@ func TestCancellationRestoresThePolicyAndFreezesVolumes(t *testing.T) {
 	require.NoError(t, SetWaveState(clusterMap, cluster.WaveCancelled))
 	require.Equal(t, narrowProfile, clusterMap.GetPolicyProfile([]topology.NodeID{1, 2}))
 	for _, profile := range []erasure.Profile{narrowProfile, wideProfile} {
-		require.Equal(t, profile, clusterMap.GetTargetProfile(&metadata.Volume{Profile: profile, Shards: []metadata.Shard{{Node: 1}}}))
+		require.Equal(t, profile, clusterMap.GetTargetProfile(&volumemeta.Volume{Profile: profile, Shards: []volumemeta.Shard{{Node: 1}}}))
 	}
 	require.ErrorIs(t, SetWaveState(clusterMap, cluster.WaveRunning), errkind.Conflict)
 	require.ErrorIs(t, SetWaveState(clusterMap, cluster.WaveCancelled), errkind.Conflict)
@@ -108,7 +109,7 @@ func TestWaveDoesNotCountLostOrDrainingNodes(t *testing.T) {
 
 func TestVerificationLastsUntilTheCohortIsConvertedAgain(t *testing.T) {
 	clusterMap := newTestMap(30)
-	oldVolume, youngVolume := &metadata.Volume{Shards: []metadata.Shard{{Node: 1}}}, &metadata.Volume{Shards: []metadata.Shard{{Node: 2}}}
+	oldVolume, youngVolume := &volumemeta.Volume{Shards: []volumemeta.Shard{{Node: 1}}}, &volumemeta.Volume{Shards: []volumemeta.Shard{{Node: 2}}}
 	requestVerification := func() uint64 {
 		next, err := PlanWave(clusterMap, cluster.WaveRequest{Profile: wideProfile, Cohorts: []string{"old"}, Verify: true}, clusterMap.Wave.StartedAt)
 		require.NoError(t, err)

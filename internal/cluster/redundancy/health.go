@@ -6,7 +6,8 @@ package redundancy
 import (
 	"restripe/internal/cluster"
 	"restripe/internal/erasure"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
+	"restripe/internal/shard"
 )
 
 // Condition says what is known about the redundancy of a row or an object.
@@ -43,7 +44,7 @@ func CombineHealth(a, b Health) Health {
 
 // GetRowHealth returns the health of the row of extent in volume. A packed member needs only its own chunks, so it
 // can be readable in a row that is not.
-func GetRowHealth(current *cluster.Map, volume *metadata.Volume, extent metadata.Extent) Health {
+func GetRowHealth(current *cluster.Map, volume *volumemeta.Volume, extent shard.Extent) Health {
 	usedSlots := extent.GetShape(volume.Code.DataSlots).UsedSlots
 	var healthy, reachable []erasure.Shard
 	for _, entry := range volume.ListCommittedShards() {
@@ -51,7 +52,7 @@ func GetRowHealth(current *cluster.Map, volume *metadata.Volume, extent metadata
 		if current.IsShardHealthy(entry) {
 			healthy = append(healthy, held)
 		}
-		if current.Nodes[entry.Node].MayAnswerReads() && entry.Damage != metadata.Inconsistent {
+		if current.Nodes[entry.Node].MayAnswerReads() && entry.Damage != volumemeta.Inconsistent {
 			reachable = append(reachable, held)
 		}
 	}
@@ -74,7 +75,7 @@ func GetRowHealth(current *cluster.Map, volume *metadata.Volume, extent metadata
 }
 
 // isMemberDecodable reports whether extent is a packed member whose chunks follow from available.
-func isMemberDecodable(available []erasure.Shard, extent metadata.Extent) bool {
+func isMemberDecodable(available []erasure.Shard, extent shard.Extent) bool {
 	if !extent.IsPacked() || len(available) == 0 {
 		return false
 	}
@@ -87,13 +88,13 @@ func isMemberDecodable(available []erasure.Shard, extent metadata.Extent) bool {
 }
 
 // DescribeShard returns "healthy", or the reason why a shard is not.
-func DescribeShard(current *cluster.Map, entry metadata.Shard) string {
+func DescribeShard(current *cluster.Map, entry volumemeta.Shard) string {
 	switch node := current.Nodes[entry.Node]; {
 	case node.State != cluster.NodeUp:
 		return "node " + node.State.String()
 	case !node.IsUpStorage():
 		return "node without the storage role"
-	case entry.Damage != metadata.Intact:
+	case entry.Damage != volumemeta.Intact:
 		return "damaged"
 	case !current.IsShardHealthy(entry):
 		return "unaudited"

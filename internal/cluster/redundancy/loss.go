@@ -8,13 +8,13 @@ import (
 
 	"restripe/internal/cluster"
 	"restripe/internal/erasure"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/shard"
 )
 
 // ComputeSourceDigest changes whenever another attempt may decode more: when a node of the volume returns or restarts,
 // when a current shard becomes healthy, and, because a read error may have been transient, with each scrub.
-func ComputeSourceDigest(current *cluster.Map, volume *metadata.Volume) uint64 {
+func ComputeSourceDigest(current *cluster.Map, volume *volumemeta.Volume) uint64 {
 	encoded := binary.AppendVarint(nil, volume.Verified.Time.UnixMilli())
 	for _, entry := range volume.ListCommittedShards() {
 		if node := current.Nodes[entry.Node]; node.IsUpStorage() {
@@ -30,7 +30,7 @@ func ComputeSourceDigest(current *cluster.Map, volume *metadata.Volume) uint64 {
 }
 
 // ListUntriedBlocks returns the undecodable blocks of volume on which its present sources have not failed yet.
-func ListUntriedBlocks(current *cluster.Map, volume *metadata.Volume) shard.Ranges {
+func ListUntriedBlocks(current *cluster.Map, volume *volumemeta.Volume) shard.Ranges {
 	blocks := volume.UndecodableBlocks
 	if len(blocks) > 0 && volume.Decoding.SourceDigest == ComputeSourceDigest(current, volume) {
 		return blocks.SubtractRanges(shard.NewRanges(0, volume.Decoding.NextBlock))
@@ -40,7 +40,7 @@ func ListUntriedBlocks(current *cluster.Map, volume *metadata.Volume) shard.Rang
 
 // IsExtentLost reports whether extent would be unreadable even if every node in the state NodeDown came back. mayRecover is
 // true if more of volume may become readable, and the replaced nodes that cannot return alone leave extent readable.
-func IsExtentLost(current *cluster.Map, volume *metadata.Volume, extent metadata.Extent) (isGone, mayRecover bool) {
+func IsExtentLost(current *cluster.Map, volume *volumemeta.Volume, extent shard.Extent) (isGone, mayRecover bool) {
 	return isExtentUndecodable(current, volume, extent, cluster.NodeLost), mayDecodeMore(current, volume) && !isExtentUndecodable(current, volume, extent, cluster.NodeReplaced)
 }
 
@@ -54,23 +54,23 @@ func getRecoveryState(node cluster.Node) cluster.NodeState {
 
 // mayDecodeMore holds through each stage of a recovery: while a node of volume is down or lost, until the shard of
 // one that has returned is audited, and until the undecodable blocks have been tried again.
-func mayDecodeMore(current *cluster.Map, volume *metadata.Volume) bool {
-	hasAbsentNode := volume.ContainsShard(func(entry metadata.Shard) bool {
+func mayDecodeMore(current *cluster.Map, volume *volumemeta.Volume) bool {
+	hasAbsentNode := volume.ContainsShard(func(entry volumemeta.Shard) bool {
 		state := getRecoveryState(current.Nodes[entry.Node])
 		return state == cluster.NodeDown || state == cluster.NodeLost
 	})
-	awaitsAudit := slices.ContainsFunc(volume.Shards, func(entry metadata.Shard) bool {
-		return current.Nodes[entry.Node].State == cluster.NodeUp && entry.Damage == metadata.Intact && !current.IsShardHealthy(entry)
+	awaitsAudit := slices.ContainsFunc(volume.Shards, func(entry volumemeta.Shard) bool {
+		return current.Nodes[entry.Node].State == cluster.NodeUp && entry.Damage == volumemeta.Intact && !current.IsShardHealthy(entry)
 	})
 	return hasAbsentNode || awaitsAudit || len(ListUntriedBlocks(current, volume)) > 0
 }
 
 // isExtentUndecodable omits the shards on nodes in minExcludedState or a later one.
-func isExtentUndecodable(current *cluster.Map, volume *metadata.Volume, extent metadata.Extent, minExcludedState cluster.NodeState) bool {
+func isExtentUndecodable(current *cluster.Map, volume *volumemeta.Volume, extent shard.Extent, minExcludedState cluster.NodeState) bool {
 	committed := volume.ListCommittedShards()
 	remaining := make([]erasure.Shard, 0, len(committed))
 	for _, entry := range committed {
-		if getRecoveryState(current.Nodes[entry.Node]) < minExcludedState && entry.Damage != metadata.Inconsistent {
+		if getRecoveryState(current.Nodes[entry.Node]) < minExcludedState && entry.Damage != volumemeta.Inconsistent {
 			remaining = append(remaining, erasure.Shard{Role: entry.Role, Node: uint64(entry.Node)})
 		}
 	}

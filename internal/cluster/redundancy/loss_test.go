@@ -11,6 +11,7 @@ import (
 	"restripe/internal/config"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/shard"
 )
 
@@ -25,22 +26,22 @@ func TestExtentIsGoneOnlyWithMoreGoneNodesThanParities(t *testing.T) {
 		{[]cluster.NodeState{cluster.NodeReplaced, cluster.NodeReplaced, cluster.NodeReplaced, cluster.NodeReplaced, cluster.NodeLost}, true, false},
 		{[]cluster.NodeState{cluster.NodeReplaced}, false, false},
 	} {
-		volume, current := &metadata.Volume{Code: metadata.NewDefaultSettings().Code}, &cluster.Map{Nodes: map[topology.NodeID]cluster.Node{}}
+		volume, current := &volumemeta.Volume{Code: metadata.NewDefaultSettings().Code}, &cluster.Map{Nodes: map[topology.NodeID]cluster.Node{}}
 		for index, role := range volume.Code.ListRoles(erasure.Profile{DataCount: 12, ParityCount: 3}) {
 			id, state := topology.NodeID(index+1), cluster.NodeUp
 			if index < len(test.states) {
 				state = test.states[index]
 			}
-			volume.Shards, current.Nodes[id] = append(volume.Shards, metadata.Shard{Role: role, Node: id}), cluster.Node{State: state}
+			volume.Shards, current.Nodes[id] = append(volume.Shards, volumemeta.Shard{Role: role, Node: id}), cluster.Node{State: state}
 		}
-		isGone, mayRecover := IsExtentLost(current, volume, metadata.Extent{Length: 12 << 20})
+		isGone, mayRecover := IsExtentLost(current, volume, shard.Extent{Length: 12 << 20})
 		require.Equal(t, test.isGone, isGone, test.states)
 		require.Equal(t, test.mayRecover, mayRecover, test.states)
 	}
 }
 
 func TestUndecodableExtentMayRecoverUntilAllItsSourcesHaveFailed(t *testing.T) {
-	volume, current := &metadata.Volume{Code: metadata.NewDefaultSettings().Code}, &cluster.Map{Nodes: map[topology.NodeID]cluster.Node{}}
+	volume, current := &volumemeta.Volume{Code: metadata.NewDefaultSettings().Code}, &cluster.Map{Nodes: map[topology.NodeID]cluster.Node{}}
 	setNode := func(id topology.NodeID, state cluster.NodeState, epoch uint64) {
 		node := cluster.Node{State: state, Epoch: epoch}
 		node.Roles = []config.Role{config.RoleStorage}
@@ -48,15 +49,15 @@ func TestUndecodableExtentMayRecoverUntilAllItsSourcesHaveFailed(t *testing.T) {
 	}
 	for index, role := range volume.Code.ListRoles(erasure.Profile{DataCount: 12, ParityCount: 3}) {
 		id := topology.NodeID(index + 1)
-		volume.Shards = append(volume.Shards, metadata.Shard{Number: uint32(id), Role: role, Node: id, AuditedEpoch: 1})
+		volume.Shards = append(volume.Shards, volumemeta.Shard{Number: uint32(id), Role: role, Node: id, AuditedEpoch: 1})
 		setNode(id, cluster.NodeUp, 1)
 	}
 	volume.SetUndecodableBlocks(shard.NewRanges(0, 2))
 	failDecode := func(nextBlock int64) {
-		volume.Decoding = metadata.DecodeProgress{SourceDigest: ComputeSourceDigest(current, volume), NextBlock: nextBlock}
+		volume.Decoding = volumemeta.DecodeProgress{SourceDigest: ComputeSourceDigest(current, volume), NextBlock: nextBlock}
 	}
 	assertMayRecover := func(expected bool, stage string) {
-		_, mayRecover := IsExtentLost(current, volume, metadata.Extent{Length: 12 << 20})
+		_, mayRecover := IsExtentLost(current, volume, shard.Extent{Length: 12 << 20})
 		assert.Equal(t, expected, mayRecover, stage)
 	}
 	for _, state := range []cluster.NodeState{cluster.NodeDown, cluster.NodeLost} {
@@ -90,15 +91,15 @@ func TestExtentMayRecoverWhileReplacedNodesMayReturnWithTheirDisks(t *testing.T)
 		"new node has the name":                {cluster.Node{State: cluster.NodeReplaced}, false},
 		"removed":                              {cluster.Node{State: cluster.NodeReplaced, DownReason: cluster.DiskFailed, Intent: cluster.NodeIntent{IsRemoved: true}}, false},
 	} {
-		volume, current := &metadata.Volume{Code: metadata.NewDefaultSettings().Code}, &cluster.Map{Nodes: map[topology.NodeID]cluster.Node{}}
+		volume, current := &volumemeta.Volume{Code: metadata.NewDefaultSettings().Code}, &cluster.Map{Nodes: map[topology.NodeID]cluster.Node{}}
 		for index, role := range volume.Code.ListRoles(erasure.Profile{DataCount: 12, ParityCount: 3}) {
 			id, node := topology.NodeID(index+1), cluster.Node{State: cluster.NodeUp}
 			if index < 4 {
 				node = testCase.absentNode
 			}
-			volume.Shards, current.Nodes[id] = append(volume.Shards, metadata.Shard{Role: role, Node: id}), node
+			volume.Shards, current.Nodes[id] = append(volume.Shards, volumemeta.Shard{Role: role, Node: id}), node
 		}
-		isGone, mayRecover := IsExtentLost(current, volume, metadata.Extent{Length: 12 << 20})
+		isGone, mayRecover := IsExtentLost(current, volume, shard.Extent{Length: 12 << 20})
 		assert.True(t, isGone, name)
 		assert.Equal(t, testCase.mayRecover, mayRecover, name)
 	}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"restripe/internal/metadata"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/table"
 )
@@ -105,7 +104,7 @@ func (accrual *accrual) flushShards(ctx context.Context) error {
 			records = append(records, DailyRecord{Key: key, Activity: Activity{ByteHours: byteHours}})
 		}
 	}
-	err := metadata.UpdateLocally(ctx, accrual.leader, activityLockKey, func(transaction *tablet.Transaction) error {
+	err := tablet.UpdateLocally(ctx, accrual.leader, activityLockKey, func(transaction *tablet.Transaction) error {
 		return accrual.storeShards(transaction, shards, records)
 	})
 	if err != nil {

@@ -8,6 +8,7 @@ import (
 	"restripe/internal/base/clock"
 	"restripe/internal/cluster/mapclient"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/bucketmeta"
 	"restripe/internal/tablet"
 )
 
@@ -16,7 +17,7 @@ const getCounters tablet.Method[counterRequest, counterReport] = "usage.GetCount
 
 type counterRequest struct {
 	// Transferring lists the buckets whose versions are counted where they were written, not where they are now.
-	Transferring []metadata.BucketID
+	Transferring []bucketmeta.BucketID
 	// IsLinearizable costs a round of Raft messages, which an idle tablet would otherwise not send.
 	IsLinearizable bool
 	// OmitsBuckets leaves counterReport.Buckets empty.
@@ -26,7 +27,7 @@ type counterRequest struct {
 type counterReport struct {
 	// IsCounted is false, and Buckets empty, while the tablet is counting the records from before its counters.
 	IsCounted bool
-	Buckets   map[metadata.BucketID]metadata.BucketUsage
+	Buckets   map[bucketmeta.BucketID]metadata.BucketUsage
 	// ForeignParts is included in Buckets.
 	ForeignParts map[metadata.ContentID]metadata.ForeignParts `cbor:",omitempty"`
 	EndedUploads []metadata.ContentID                         `cbor:",omitempty"`

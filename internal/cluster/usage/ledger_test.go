@@ -14,6 +14,7 @@ import (
 	"restripe/internal/base/errkind"
 	"restripe/internal/cluster/access"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/bucketmeta"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/routing"
 	"restripe/internal/tablet/table"
@@ -21,11 +22,11 @@ import (
 )
 
 // bucketTable is that of package metadata.
-const bucketTable table.Table[metadata.Bucket] = 'B'
+const bucketTable table.Table[bucketmeta.Bucket] = 'B'
 
 // memoryTablet has the counters of an object tablet, in bytes by bucket.
 type memoryTablet struct {
-	storedBytes, transferredBytes map[metadata.BucketID]int64
+	storedBytes, transferredBytes map[bucketmeta.BucketID]int64
 	isDown, isUncounted           bool
 	// foreignParts is included in storedBytes.
 	foreignParts map[metadata.ContentID]metadata.ForeignParts
@@ -50,7 +51,7 @@ func newFixture(t *testing.T) *fixture {
 	f.root, f.router = tablettest.StartLeaderWithRouter(t, access.RegisterHandlers)
 	for id := range tablet.ID(2) {
 		f.tablets[id+1] = &memoryTablet{
-			storedBytes: map[metadata.BucketID]int64{}, transferredBytes: map[metadata.BucketID]int64{},
+			storedBytes: map[bucketmeta.BucketID]int64{}, transferredBytes: map[bucketmeta.BucketID]int64{},
 		}
 	}
 	f.changeLeader()
@@ -68,7 +69,7 @@ func (f *fixture) getCounters(_ context.Context, id tablet.ID, request counterRe
 	if source.isDown {
 		return counterReport{}, errkind.Unavailable
 	}
-	report := counterReport{IsCounted: !source.isUncounted, Buckets: map[metadata.BucketID]metadata.BucketUsage{}}
+	report := counterReport{IsCounted: !source.isUncounted, Buckets: map[bucketmeta.BucketID]metadata.BucketUsage{}}
 	report.ForeignParts, report.EndedUploads = maps.Clone(source.foreignParts), source.endedUploads
 	for bucket, byteCount := range source.storedBytes {
 		report.Buckets[bucket] = metadata.BucketUsage{LogicalBytes: byteCount}
@@ -85,10 +86,10 @@ func (f *fixture) getCounters(_ context.Context, id tablet.ID, request counterRe
 }
 
 func (f *fixture) requireUpdate(update func(*tablet.Transaction) error) {
-	require.NoError(f.t, metadata.UpdateLocally(f.t.Context(), f.root, "", update))
+	require.NoError(f.t, tablet.UpdateLocally(f.t.Context(), f.root, "", update))
 }
 
-func (f *fixture) putBucket(bucket metadata.Bucket) {
+func (f *fixture) putBucket(bucket bucketmeta.Bucket) {
 	f.requireUpdate(func(transaction *tablet.Transaction) error {
 		bucketTable.Put(transaction, []byte(bucket.Name), bucket)
 		return nil
@@ -96,8 +97,8 @@ func (f *fixture) putBucket(bucket metadata.Bucket) {
 }
 
 // createBucket stores byteCount bytes in each tablet.
-func (f *fixture) createBucket(customer, name string, byteCount int64) metadata.Bucket {
-	bucket := metadata.Bucket{Name: name, Owner: customer, ID: metadata.BucketID(metadata.NewContentID())}
+func (f *fixture) createBucket(customer, name string, byteCount int64) bucketmeta.Bucket {
+	bucket := bucketmeta.Bucket{Name: name, Owner: customer, ID: bucketmeta.BucketID(metadata.NewContentID())}
 	f.putBucket(bucket)
 	for _, object := range f.tablets {
 		object.storedBytes[bucket.ID] = byteCount
@@ -105,7 +106,7 @@ func (f *fixture) createBucket(customer, name string, byteCount int64) metadata.
 	return bucket
 }
 
-func (f *fixture) addTransferredBytes(id tablet.ID, bucket metadata.Bucket, byteCount int64) {
+func (f *fixture) addTransferredBytes(id tablet.ID, bucket bucketmeta.Bucket, byteCount int64) {
 	f.tablets[id].storedBytes[bucket.ID] += byteCount
 	f.tablets[id].transferredBytes[bucket.ID] += byteCount
 }
@@ -149,13 +150,13 @@ func TestSumsAreExactAtEveryStepOfATransfer(t *testing.T) {
 	bucket, expected := f.createBucket("alice", "bucket", 100), map[string]int64{"alice/bucket": 200}
 	steps := []func(){
 		func() {
-			bucket.Directory.Transfers = []metadata.Transfer{{Step: metadata.SendingBatch}}
+			bucket.Directory.Transfers = []bucketmeta.Transfer{{Step: bucketmeta.SendingBatch}}
 			f.putBucket(bucket)
 		},
 		func() { f.addTransferredBytes(2, bucket, 7) },
 		func() {
 			bucket.Directory.Version++
-			bucket.Directory.Transfers[0].Step = metadata.DeletingBatch
+			bucket.Directory.Transfers[0].Step = bucketmeta.DeletingBatch
 			f.putBucket(bucket)
 		},
 		func() { f.addTransferredBytes(1, bucket, -7) },

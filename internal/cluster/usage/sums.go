@@ -13,6 +13,7 @@ import (
 
 	"restripe/internal/base/clock"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/bucketmeta"
 	"restripe/internal/tablet"
 )
 
@@ -25,7 +26,7 @@ const (
 // bucketSum is the latest figure of a bucket, with the fields of its record that a measurement needs.
 type bucketSum struct {
 	BucketStorage
-	id            metadata.BucketID
+	id            bucketmeta.BucketID
 	createdAt     time.Time
 	recordVersion uint64
 	// batchCount is the directory's version, which rises with each batch of a range transfer.
@@ -72,7 +73,7 @@ func (sums *summation) sumCounters(ctx context.Context, isLinearizable bool) (re
 		}
 	}
 	request := counterRequest{IsLinearizable: isLinearizable}
-	isAdjusted := map[metadata.BucketID]bool{}
+	isAdjusted := map[bucketmeta.BucketID]bool{}
 	for _, bucket := range sums.buckets {
 		if bucket.hasMoved {
 			request.Transferring = append(request.Transferring, bucket.id)
@@ -109,8 +110,8 @@ func (sums *summation) sumCounters(ctx context.Context, isLinearizable bool) (re
 
 func (sums *summation) sumReports(
 	ids []tablet.ID,
-) (totals map[metadata.BucketID]metadata.BucketUsage, isComplete bool) {
-	totals, isComplete = make(map[metadata.BucketID]metadata.BucketUsage, len(sums.buckets)), true
+) (totals map[bucketmeta.BucketID]metadata.BucketUsage, isComplete bool) {
+	totals, isComplete = make(map[bucketmeta.BucketID]metadata.BucketUsage, len(sums.buckets)), true
 	foreignParts := map[metadata.ContentID]metadata.ForeignParts{}
 	for _, id := range ids {
 		isComplete = isComplete && sums.reports[id].IsCounted
@@ -130,7 +131,7 @@ func (sums *summation) sumReports(
 
 // subtractParts removes upload, if uploads has it, from both maps.
 func subtractParts(
-	totals map[metadata.BucketID]metadata.BucketUsage, uploads map[metadata.ContentID]metadata.ForeignParts,
+	totals map[bucketmeta.BucketID]metadata.BucketUsage, uploads map[metadata.ContentID]metadata.ForeignParts,
 	upload metadata.ContentID,
 ) {
 	if parts, exists := uploads[upload]; exists {
@@ -207,7 +208,7 @@ func (sums *summation) callTablets(
 func (sums *summation) scanBuckets(ctx context.Context) ([]bucketSum, error) {
 	return tablet.View(ctx, sums.root, func(reader tablet.Reader) ([]bucketSum, error) {
 		buckets, previous := make([]bucketSum, 0, len(sums.buckets)+1), sums.buckets
-		visit := func(name []byte, version uint64, decode func() (metadata.Bucket, error)) error {
+		visit := func(name []byte, version uint64, decode func() (bucketmeta.Bucket, error)) error {
 			for len(previous) > 0 && previous[0].Name < string(name) {
 				previous = previous[1:]
 			}
@@ -226,12 +227,12 @@ func (sums *summation) scanBuckets(ctx context.Context) ([]bucketSum, error) {
 			buckets = append(buckets, bucket)
 			return nil
 		}
-		err := metadata.ScanBucketRecords(reader, visit)
+		err := bucketmeta.ScanBucketRecords(reader, visit)
 		return buckets, err
 	})
 }
 
-func (bucket *bucketSum) applyRecord(record metadata.Bucket, version uint64) {
+func (bucket *bucketSum) applyRecord(record bucketmeta.Bucket, version uint64) {
 	if bucket.id != record.ID {
 		*bucket = bucketSum{id: record.ID, createdAt: record.CreatedAt}
 		bucket.Customer, bucket.Name = record.Owner, record.Name

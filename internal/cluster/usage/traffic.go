@@ -43,7 +43,7 @@ type trafficReport struct {
 func serveTrafficReport(
 	ctx context.Context, leader *tablet.Leader, _ tablet.RequestID, report trafficReport,
 ) (metadata.Empty, error) {
-	return metadata.Empty{}, metadata.UpdateLocally(ctx, leader, activityLockKey, report.addOnce)
+	return metadata.Empty{}, tablet.UpdateLocally(ctx, leader, activityLockKey, report.addOnce)
 }
 
 func (report trafficReport) addOnce(transaction *tablet.Transaction) error {

@@ -15,6 +15,7 @@ import (
 	"restripe/internal/control/volumeapi"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/shard"
 	"restripe/internal/tablet"
 )
@@ -52,7 +53,7 @@ type Allocator struct {
 	cluster *mapclient.Client
 	onSeal  func(...shard.VolumeID)
 	// openVolumes has an element for each volume kind.
-	openVolumes [metadata.PackedVolume + 1]openVolumeSet
+	openVolumes [volumemeta.PackedVolume + 1]openVolumeSet
 }
 
 // New returns an allocator that calls onSeal after each attempt to seal a reused volume.
@@ -62,11 +63,11 @@ func New(leader *tablet.Leader, client *mapclient.Client, onSeal func(...shard.V
 
 // WaitForAllocations returns once any volume that is being opened under an older map has committed.
 func WaitForAllocations(ctx context.Context, leader *tablet.Leader) error {
-	return metadata.UpdateLocally(ctx, leader, allocationLockKey, func(*tablet.Transaction) error { return nil })
+	return tablet.UpdateLocally(ctx, leader, allocationLockKey, func(*tablet.Transaction) error { return nil })
 }
 
 // CountKeptVolumes returns the number of open volumes of kind beyond which the others are sealed.
-func (allocator *Allocator) CountKeptVolumes(kind metadata.VolumeKind, settings metadata.Settings) int {
+func (allocator *Allocator) CountKeptVolumes(kind volumemeta.VolumeKind, settings metadata.Settings) int {
 	return allocator.openVolumes[kind].load.getKeptCount(settings)
 }
 
@@ -75,7 +76,7 @@ func (allocator *Allocator) ReserveBlocks(ctx context.Context, request volumeapi
 	if request.BlockCount < 1 {
 		return volumeapi.Reservation{}, errkind.Invalid.Errorf("cannot reserve %d blocks", request.BlockCount)
 	}
-	if request.Kind != metadata.GeneralVolume && request.Kind != metadata.StagingVolume {
+	if request.Kind != volumemeta.GeneralVolume && request.Kind != volumemeta.StagingVolume {
 		return volumeapi.Reservation{}, errkind.Invalid.Errorf("a gateway cannot reserve blocks in a volume of kind %d", request.Kind)
 	}
 	clusterMap := allocator.cluster.GetMap()
@@ -201,7 +202,7 @@ func (allocator *Allocator) ReportReuse(ctx context.Context, id shard.VolumeID) 
 
 // SealVolume changes only an open volume, because a new version of its record would abort a running operation.
 func SealVolume(transaction *tablet.Transaction, id shard.VolumeID) (wasOpen bool, err error) {
-	volume, err := metadata.ReadVolume(transaction, id)
+	volume, err := volumemeta.ReadVolume(transaction, id)
 	if errors.Is(err, errkind.NotFound) || err == nil && volume.IsSealed {
 		return false, nil
 	} else if err != nil {
@@ -209,5 +210,5 @@ func SealVolume(transaction *tablet.Transaction, id shard.VolumeID) (wasOpen boo
 	}
 	next := volume.CloneVolume()
 	next.IsSealed = true
-	return true, metadata.SwapVolume(transaction, volume, &next)
+	return true, volumemeta.SwapVolume(transaction, volume, &next)
 }

@@ -19,7 +19,7 @@ import (
 	"restripe/internal/control/controltest"
 	"restripe/internal/control/volumeapi"
 	"restripe/internal/erasure"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/shard"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/tablettest"
@@ -41,7 +41,7 @@ func TestOpenVolumesFollowTheWriteRate(t *testing.T) {
 			var volumeCount int
 			for range 60 * rowsPerSecond {
 				time.Sleep(time.Second / time.Duration(rowsPerSecond))
-				volumeCount = load.recordBlocks(clusterMap, metadata.GeneralVolume, settings.ChunkSize/shard.BlockSize)
+				volumeCount = load.recordBlocks(clusterMap, volumemeta.GeneralVolume, settings.ChunkSize/shard.BlockSize)
 			}
 			require.Equal(t, expectedCount, volumeCount)
 			time.Sleep(settings.PackDelay / 2)
@@ -52,7 +52,7 @@ func TestOpenVolumesFollowTheWriteRate(t *testing.T) {
 	}
 	var load writeLoad
 	reservationBlocks := 4 * settings.GetRowSize() / shard.BlockSize
-	require.Zero(t, load.recordBlocks(clusterMap, metadata.StagingVolume, reservationBlocks), "one report of a slow gateway")
+	require.Zero(t, load.recordBlocks(clusterMap, volumemeta.StagingVolume, reservationBlocks), "one report of a slow gateway")
 }
 
 func TestBusyTabletWritesToEveryNode(t *testing.T) {
@@ -85,7 +85,7 @@ func TestBusyTabletWritesToEveryNode(t *testing.T) {
 	// The rotation is stale after each of these changes.
 	sealed, failed, avoided := a.rotation.usable[0].ID, a.rotation.usable[1].ID, a.rotation.usable[2].ID
 	a.OpenTarget = volumeCount / 2
-	require.NoError(t, metadata.UpdateLocally(t.Context(), leader, "", func(transaction *tablet.Transaction) error {
+	require.NoError(t, tablet.UpdateLocally(t.Context(), leader, "", func(transaction *tablet.Transaction) error {
 		_, err := SealVolume(transaction, sealed)
 		return err
 	}))
@@ -150,14 +150,14 @@ func TestStagingVolumesKeepTheSourcesOfASplitEven(t *testing.T) {
 	leader, clusterMap := tablettest.StartLeader(t), controltest.NewMap(nodeCount)
 	clusterMap.Settings.TabletCount = 1
 	sourceCounts := map[topology.NodeID]int{}
-	for _, kind := range slices.Repeat([]metadata.VolumeKind{metadata.GeneralVolume, metadata.StagingVolume}, nodeCount) {
-		volume, err := tablet.Update(t.Context(), leader, tablet.RequestID{}, "", func(transaction *tablet.Transaction) (metadata.Volume, error) {
+	for _, kind := range slices.Repeat([]volumemeta.VolumeKind{volumemeta.GeneralVolume, volumemeta.StagingVolume}, nodeCount) {
+		volume, err := tablet.Update(t.Context(), leader, tablet.RequestID{}, "", func(transaction *tablet.Transaction) (volumemeta.Volume, error) {
 			request := Request{ReservationRequest: volumeapi.ReservationRequest{Kind: kind}, Use: shard.ClientUse}
 			volume, _, err := (&volumeSelector{tabletID: 1, transaction: transaction, clusterMap: clusterMap, Request: request}).createVolume()
 			return volume, err
 		})
 		require.NoError(t, err)
-		if kind == metadata.GeneralVolume {
+		if kind == volumemeta.GeneralVolume {
 			for _, node := range volume.ListSlotNodes()[6:12] {
 				sourceCounts[node]++
 			}
@@ -180,7 +180,7 @@ func TestBatchOfReservationsTakesConsecutiveBlocksUntilAVolumeIsExhausted(t *tes
 	request := Request{ReservationRequest: volumeapi.ReservationRequest{BlockCount: blockCount}, OpenTarget: 1}
 	_, err := allocator.reserveBatch(t.Context(), []Request{request})
 	require.ErrorIs(t, err, errNeedsNewVolume)
-	require.NoError(t, metadata.UpdateLocally(t.Context(), leader, "", func(transaction *tablet.Transaction) error {
+	require.NoError(t, tablet.UpdateLocally(t.Context(), leader, "", func(transaction *tablet.Transaction) error {
 		_, err := allocator.newSelector(transaction, request, nil).reserveBlocks(true)
 		return err
 	}))

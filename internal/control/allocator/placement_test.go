@@ -14,7 +14,7 @@ import (
 	"restripe/internal/control/controltest"
 	"restripe/internal/control/volumeapi"
 	"restripe/internal/erasure"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/placement"
 	"restripe/internal/shard"
 	"restripe/internal/tablet"
@@ -22,7 +22,7 @@ import (
 )
 
 // countMaxRackChunks returns the largest number of chunks that a stripe has in one rack.
-func countMaxRackChunks(clusterMap *cluster.Map, volume *metadata.Volume) (maxCount int) {
+func countMaxRackChunks(clusterMap *cluster.Map, volume *volumemeta.Volume) (maxCount int) {
 	nodes, dataSlots := volume.ListSlotNodes(), volume.Code.DataSlots
 	for data := range slices.Chunk(nodes[:dataSlots], volume.Profile.DataCount) {
 		chunkCounts := map[string]int{}
@@ -67,9 +67,9 @@ func TestRowMoveCommitsOnlyToADestinationWithinTheFailureDomain(t *testing.T) {
 		a.SourceProfile = sourceProfile
 		profile, nodes, err := a.placeVolume(seed)
 		require.NoError(t, err, "seed %d", seed)
-		destination := &metadata.Volume{Code: clusterMap.Settings.Code, Profile: profile}
+		destination := &volumemeta.Volume{Code: clusterMap.Settings.Code, Profile: profile}
 		for _, role := range destination.Code.ListRoles(profile) {
-			entry := metadata.Shard{Role: role, Node: nodes[destination.Code.GetSlot(role)]}
+			entry := volumemeta.Shard{Role: role, Node: nodes[destination.Code.GetSlot(role)]}
 			destination.Shards = append(destination.Shards, entry)
 		}
 		destination.SortShards()
@@ -93,7 +93,7 @@ func newClientSelector(clusterMap *cluster.Map, avoided ...topology.NodeID) *vol
 	}}
 }
 
-func reserveVolume(t *testing.T, leader *tablet.Leader, a *volumeSelector) metadata.Volume {
+func reserveVolume(t *testing.T, leader *tablet.Leader, a *volumeSelector) volumemeta.Volume {
 	t.Helper()
 	reservation, err := tablet.Update(t.Context(), leader, tablet.RequestID{}, "", func(transaction *tablet.Transaction) (volumeapi.Reservation, error) {
 		a.transaction = transaction

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"restripe/internal/base/clock"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/table"
 )
@@ -19,7 +19,7 @@ import (
 const ringIndexTable table.Table[uint64] = 0xa1
 
 // TakeRingIndex is a method of the root that issues the next index of a volume kind.
-const TakeRingIndex tablet.Method[metadata.VolumeKind, uint64] = "controller.TakeRingIndex"
+const TakeRingIndex tablet.Method[volumemeta.VolumeKind, uint64] = "controller.TakeRingIndex"
 
 const (
 	// ringIndexTimeout and ringIndexRetryDelay keep the root off the data path.
@@ -28,7 +28,7 @@ const (
 )
 
 // ServeRingIndex serves TakeRingIndex on the root.
-func ServeRingIndex(ctx context.Context, leader *tablet.Leader, _ tablet.RequestID, kind metadata.VolumeKind) (uint64, error) {
+func ServeRingIndex(ctx context.Context, leader *tablet.Leader, _ tablet.RequestID, kind volumemeta.VolumeKind) (uint64, error) {
 	key, lockKey := []byte{byte(kind)}, "ring index "+strconv.Itoa(int(kind))
 	return tablet.Update(ctx, leader, tablet.RequestID{}, lockKey, func(transaction *tablet.Transaction) (uint64, error) {
 		index, _, err := ringIndexTable.Get(transaction, key)

@@ -11,7 +11,7 @@ import (
 	"restripe/internal/control/planner"
 	"restripe/internal/control/volumeapi"
 	"restripe/internal/erasure"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/placement"
 	"restripe/internal/shard"
 	"restripe/internal/tablet"
@@ -22,17 +22,17 @@ type volumeRotation struct {
 	reservationCount int
 	// usable has the volumes that were usable without avoided nodes at the last scan. A busy tablet has hundreds, so
 	// above OpenVolumeTarget a reservation reads only the one that it takes.
-	usable []metadata.Volume
+	usable []volumemeta.Volume
 }
 
-func (rotation *volumeRotation) selectNext(volumes []metadata.Volume) metadata.Volume {
+func (rotation *volumeRotation) selectNext(volumes []volumemeta.Volume) volumemeta.Volume {
 	volume := volumes[rotation.reservationCount%len(volumes)]
 	rotation.reservationCount++
 	return volume
 }
 
 // allocationCursors holds the allocations that a transaction has changed, which its own reads do not see.
-type allocationCursors map[shard.VolumeID]metadata.Allocation
+type allocationCursors map[shard.VolumeID]volumemeta.Allocation
 
 // volumeSelector serves one reservation within one transaction.
 type volumeSelector struct {
@@ -79,18 +79,18 @@ func (selector *volumeSelector) reserveBlocks(mayCreate bool) (reservation volum
 	if reservation, isReserved, err := selector.reserveFromRotation(); isReserved || err != nil {
 		return reservation, err
 	}
-	open, err := metadata.ListWritableVolumes(selector.transaction)
+	open, err := volumemeta.ListWritableVolumes(selector.transaction)
 	if err != nil {
 		return reservation, err
 	}
-	open = slices.DeleteFunc(open, func(volume metadata.Volume) bool { return volume.Kind != selector.Kind })
+	open = slices.DeleteFunc(open, func(volume volumemeta.Volume) bool { return volume.Kind != selector.Kind })
 	usable := selector.selectUsableVolumes(open)
 	selector.updateRotation(open, usable)
-	var allocation metadata.Allocation
+	var allocation volumemeta.Allocation
 	switch {
 	case len(usable) >= selector.OpenTarget:
 		reservation.Volume = selector.rotation.selectNext(usable)
-		allocation, err = metadata.GetAllocation(selector.transaction, reservation.Volume.ID)
+		allocation, err = volumemeta.GetAllocation(selector.transaction, reservation.Volume.ID)
 	case !mayCreate:
 		err = errNeedsNewVolume
 	default:
@@ -109,12 +109,12 @@ func (selector *volumeSelector) reserveBlocks(mayCreate bool) (reservation volum
 }
 
 // takeBlocks advances the cursor of a volume, whose allocation was stored before the transaction.
-func (selector *volumeSelector) takeBlocks(id shard.VolumeID, stored metadata.Allocation) shard.Range {
+func (selector *volumeSelector) takeBlocks(id shard.VolumeID, stored volumemeta.Allocation) shard.Range {
 	allocation, isChanged := selector.cursors[id]
 	if !isChanged {
 		allocation = stored
 	}
-	blocks := metadata.ReserveBlocks(selector.transaction, id, allocation, selector.BlockCount)
+	blocks := volumemeta.ReserveBlocks(selector.transaction, id, allocation, selector.BlockCount)
 	if selector.cursors != nil {
 		allocation.NextBlock = blocks.GetEnd()
 		selector.cursors[id] = allocation
@@ -122,7 +122,7 @@ func (selector *volumeSelector) takeBlocks(id shard.VolumeID, stored metadata.Al
 	return blocks
 }
 
-func (selector *volumeSelector) updateRotation(open, usable []metadata.Volume) {
+func (selector *volumeSelector) updateRotation(open, usable []volumemeta.Volume) {
 	selector.rotation.usable = usable
 	if len(selector.Avoided) > 0 && len(open) > OpenVolumeTarget {
 		unrestricted := *selector
@@ -135,8 +135,8 @@ func (selector *volumeSelector) updateRotation(open, usable []metadata.Volume) {
 func (selector *volumeSelector) reserveFromRotation() (reservation volumeapi.Reservation, isReserved bool, err error) {
 	candidates := selector.rotation.usable
 	if len(selector.Avoided) > 0 {
-		candidates = slices.DeleteFunc(slices.Clone(candidates), func(volume metadata.Volume) bool {
-			return volume.ContainsShard(func(entry metadata.Shard) bool { return slices.Contains(selector.Avoided, entry.Node) })
+		candidates = slices.DeleteFunc(slices.Clone(candidates), func(volume volumemeta.Volume) bool {
+			return volume.ContainsShard(func(entry volumemeta.Shard) bool { return slices.Contains(selector.Avoided, entry.Node) })
 		})
 	}
 	if len(candidates) <= OpenVolumeTarget || len(candidates) < selector.OpenTarget {
@@ -144,12 +144,12 @@ func (selector *volumeSelector) reserveFromRotation() (reservation volumeapi.Res
 	}
 	id := selector.rotation.selectNext(candidates).ID
 	// A sealed volume has no allocation.
-	allocation, err := metadata.GetAllocation(selector.transaction, id)
+	allocation, err := volumemeta.GetAllocation(selector.transaction, id)
 	if err != nil || allocation.NextBlock >= allocation.EndBlock {
 		return reservation, false, err
 	}
-	current, err := metadata.ReadVolume(selector.transaction, id)
-	if err != nil || len(selector.selectUsableVolumes([]metadata.Volume{current.Volume})) == 0 {
+	current, err := volumemeta.ReadVolume(selector.transaction, id)
+	if err != nil || len(selector.selectUsableVolumes([]volumemeta.Volume{current.Volume})) == 0 {
 		return reservation, false, err
 	}
 	return volumeapi.Reservation{Volume: current.Volume, Blocks: selector.takeBlocks(id, allocation)}, true, nil
@@ -157,7 +157,7 @@ func (selector *volumeSelector) reserveFromRotation() (reservation volumeapi.Res
 
 // selectUsableVolumes drops the volumes that cannot take a row with the required protection, those that a wave or a
 // collection has outdated, and those that are narrower or share nodes between slots although a new volume would not.
-func (selector *volumeSelector) selectUsableVolumes(open []metadata.Volume) []metadata.Volume {
+func (selector *volumeSelector) selectUsableVolumes(open []volumemeta.Volume) []volumemeta.Volume {
 	getNewCost := sync.OnceValue(func() int {
 		profile, nodes, err := selector.placeVolume(0)
 		if err != nil {
@@ -166,7 +166,7 @@ func (selector *volumeSelector) selectUsableVolumes(open []metadata.Volume) []me
 		return selector.getLayoutCost(profile, nodes)
 	})
 	environment := planner.Environment{Map: selector.clusterMap, MovingEpoch: selector.MovingEpoch}
-	return slices.DeleteFunc(slices.Clone(open), func(volume metadata.Volume) bool {
+	return slices.DeleteFunc(slices.Clone(open), func(volume volumemeta.Volume) bool {
 		nodes := volume.ListSlotNodes()
 		isOutdated := environment.PrecedesCollection(&volume) ||
 			volume.CreationWave != selector.clusterMap.Wave.ID && volume.Profile != selector.getPolicyProfile(nodes) ||
@@ -186,15 +186,15 @@ func (selector *volumeSelector) getLayoutCost(profile erasure.Profile, nodes []t
 	return cost
 }
 
-func (selector *volumeSelector) canStoreRow(volume *metadata.Volume) bool {
-	return !slices.ContainsFunc(volume.Shards, func(entry metadata.Shard) bool {
+func (selector *volumeSelector) canStoreRow(volume *volumemeta.Volume) bool {
+	return !slices.ContainsFunc(volume.Shards, func(entry volumemeta.Shard) bool {
 		node := selector.clusterMap.Nodes[entry.Node]
 		return !selector.clusterMap.IsShardHealthy(entry) || !selector.isWritable(node) || !entry.Role.IsData() && !selector.clusterMap.HasCapacityForRow(node, volume.Profile, selector.Use)
 	})
 }
 
 // isProtected can be false for an open volume after a change of the policy, of a node's rack, or of the set of racks.
-func (selector *volumeSelector) isProtected(volume *metadata.Volume) bool {
+func (selector *volumeSelector) isProtected(volume *volumemeta.Volume) bool {
 	policy := selector.getPolicyProfile(volume.ListSlotNodes())
 	return cluster.CombineProfiles(volume.Profile, policy) == volume.Profile && selector.clusterMap.SurvivesFailureDomain(volume)
 }
@@ -204,39 +204,39 @@ func (selector *volumeSelector) takeRingIndex() (uint64, error) {
 	if selector.ringIndex != nil {
 		return *selector.ringIndex, nil
 	}
-	index, err := metadata.TakeVolumeIndex(selector.transaction, selector.Kind)
+	index, err := volumemeta.TakeVolumeIndex(selector.transaction, selector.Kind)
 	return uint64(index)*uint64(selector.clusterMap.Settings.TabletCount) + uint64(selector.tabletID) - 1, err
 }
 
-func (selector *volumeSelector) createVolume() (metadata.Volume, metadata.Allocation, error) {
+func (selector *volumeSelector) createVolume() (volumemeta.Volume, volumemeta.Allocation, error) {
 	settings, now := selector.clusterMap.Settings, selector.transaction.GetTime()
 	index, err := selector.takeRingIndex()
 	if err != nil {
-		return metadata.Volume{}, metadata.Allocation{}, err
+		return volumemeta.Volume{}, volumemeta.Allocation{}, err
 	}
 	profile, nodes, err := selector.placeVolume(index)
 	if err != nil {
-		return metadata.Volume{}, metadata.Allocation{}, err
+		return volumemeta.Volume{}, volumemeta.Allocation{}, err
 	}
-	volume := metadata.Volume{
+	volume := volumemeta.Volume{
 		Kind: selector.Kind, Code: settings.Code, Profile: profile, CreatedAt: now, CreationWave: selector.clusterMap.Wave.ID,
-		CreationCollectionEpoch: selector.clusterMap.CollectionEpoch, Verified: metadata.ScrubMark{Time: now, Epoch: selector.clusterMap.ScrubEpoch},
+		CreationCollectionEpoch: selector.clusterMap.CollectionEpoch, Verified: volumemeta.ScrubMark{Time: now, Epoch: selector.clusterMap.ScrubEpoch},
 		IsNarrowed: profile != selector.clusterMap.GetPolicyProfile(nodes),
 	}
 	for _, role := range settings.Code.ListRoles(profile) {
 		node := selector.clusterMap.Nodes[nodes[settings.Code.GetSlot(role)]]
-		volume.Shards = append(volume.Shards, metadata.Shard{Number: volume.ShardCount, Role: role, Node: node.ID, AuditedEpoch: node.Epoch})
+		volume.Shards = append(volume.Shards, volumemeta.Shard{Number: volume.ShardCount, Role: role, Node: node.ID, AuditedEpoch: node.Epoch})
 		volume.ShardCount++
 	}
 	volume.SortShards()
 	selector.hasCreatedVolume = true
 	volume.CapacityBlocks = GetCapacityBlocks(selector.clusterMap, &volume)
-	allocation, err := metadata.CreateVolume(selector.transaction, selector.tabletID, selector.clusterMap.Restore.Epoch, &volume, volume.CapacityBlocks)
+	allocation, err := volumemeta.CreateVolume(selector.transaction, selector.tabletID, selector.clusterMap.Restore.Epoch, &volume, volume.CapacityBlocks)
 	return volume, allocation, err
 }
 
 // GetCapacityBlocks derives Volume.CapacityBlocks from the settings and the nodes if the record lacks it.
-func GetCapacityBlocks(clusterMap *cluster.Map, volume *metadata.Volume) int64 {
+func GetCapacityBlocks(clusterMap *cluster.Map, volume *volumemeta.Volume) int64 {
 	if volume.CapacityBlocks > 0 {
 		return volume.CapacityBlocks
 	}

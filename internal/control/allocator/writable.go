@@ -8,7 +8,7 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/erasure"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/shard"
 )
 
@@ -24,7 +24,7 @@ var ErrDestinationOutdated = errors.New("the destination of a move no longer sat
 
 // CheckDestination fails if destination violates the failure domain, because a move releases the old copies. It also
 // fails if destination is less durable than SourceProfile, and than a destination that would be reserved now.
-func CheckDestination(clusterMap *cluster.Map, sourceProfile erasure.Profile, destination *metadata.Volume) error {
+func CheckDestination(clusterMap *cluster.Map, sourceProfile erasure.Profile, destination *volumemeta.Volume) error {
 	if !clusterMap.SurvivesFailureDomain(destination) {
 		return ErrDestinationOutdated
 	}
@@ -38,7 +38,7 @@ func CheckDestination(clusterMap *cluster.Map, sourceProfile erasure.Profile, de
 }
 
 // CanUseVolume reports whether the nodes of volume accept a row of request under clusterMap.
-func (request Request) CanUseVolume(clusterMap *cluster.Map, volume *metadata.Volume) bool {
+func (request Request) CanUseVolume(clusterMap *cluster.Map, volume *volumemeta.Volume) bool {
 	return (&volumeSelector{clusterMap: clusterMap, Request: request}).canStoreRow(volume)
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"restripe/internal/cluster"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/shard"
 )
 
@@ -39,9 +40,9 @@ type writeLoad struct {
 }
 
 // recordBlocks returns the number of open volumes that the rate needs, up to those that have a slot on each node.
-func (load *writeLoad) recordBlocks(clusterMap *cluster.Map, kind metadata.VolumeKind, blockCount int64) (volumeCount int) {
+func (load *writeLoad) recordBlocks(clusterMap *cluster.Map, kind volumemeta.VolumeKind, blockCount int64) (volumeCount int) {
 	period, settings := generalRatePeriod, clusterMap.Settings
-	if kind == metadata.StagingVolume {
+	if kind == volumemeta.StagingVolume {
 		period = stagingRatePeriod
 	}
 	maxCount := len(clusterMap.ListServingStorage()) / (settings.Code.DataSlots + settings.Code.ParitySlots)

@@ -54,7 +54,7 @@ func TestRequestedCollectionFreesGarbageWithALaterTime(t *testing.T) {
 	require.NoError(t, err)
 	const garbageTable table.Table[metadata.Empty] = 'g'
 	var key []byte
-	require.NoError(t, metadata.UpdateLocally(t.Context(), c.Leader, "", func(transaction *tablet.Transaction) error {
+	require.NoError(t, tablet.UpdateLocally(t.Context(), c.Leader, "", func(transaction *tablet.Transaction) error {
 		content := metadata.ContentID{1}
 		key = append(table.AppendInteger(nil, transaction.GetTime().Add(clock.MaxSkew).UnixNano()), content[:]...)
 		garbageTable.Put(transaction, key, metadata.Empty{})

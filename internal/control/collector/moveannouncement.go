@@ -15,6 +15,7 @@ import (
 	"restripe/internal/control/fanout"
 	"restripe/internal/control/volumeindex"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/storage"
 )
 
@@ -62,13 +63,13 @@ func (collector *Collector) announceMoves(ctx context.Context, cutoffs metadata.
 
 // listUnauditedDestinations returns no volume if the tablet has no old copy. The audit that follows a seal has carried the count
 // of all moves into its volume.
-func (collector *Collector) listUnauditedDestinations(ctx context.Context) (destinations []metadata.Volume, err error) {
+func (collector *Collector) listUnauditedDestinations(ctx context.Context) (destinations []volumemeta.Volume, err error) {
 	hasOldCopies := false
 	err = collector.Index.UseView(ctx, nil, func(view *volumeindex.View) {
 		for _, entry := range view.Entries {
 			hasOldCopies = hasOldCopies || entry.State.Usage.OldCopyBytes > 0
-			isAudited := !slices.ContainsFunc(entry.State.Shards, func(current metadata.Shard) bool { return !current.IsTrimmed })
-			if entry.State.Kind == metadata.PackedVolume && !isAudited {
+			isAudited := !slices.ContainsFunc(entry.State.Shards, func(current volumemeta.Shard) bool { return !current.IsTrimmed })
+			if entry.State.Kind == volumemeta.PackedVolume && !isAudited {
 				destinations = append(destinations, entry.State.Volume)
 			}
 		}
@@ -81,7 +82,7 @@ func (collector *Collector) listUnauditedDestinations(ctx context.Context) (dest
 
 // sendLineage has the nodes of volumes that are up store the root's lineage. It fails if more calls for one volume fail than its
 // profile has parities.
-func (collector *Collector) sendLineage(ctx context.Context, volumes []metadata.Volume) error {
+func (collector *Collector) sendLineage(ctx context.Context, volumes []volumemeta.Volume) error {
 	clusterMap := collector.Cluster.GetMap()
 	locations := listUpLocations(clusterMap, volumes)
 	if len(locations) == 0 {
@@ -116,7 +117,7 @@ func (collector *Collector) sendLineage(ctx context.Context, volumes []metadata.
 }
 
 // listUpLocations returns one current shard of volumes for each node that is up.
-func listUpLocations(clusterMap *cluster.Map, volumes []metadata.Volume) map[topology.Peer]storage.Location {
+func listUpLocations(clusterMap *cluster.Map, volumes []volumemeta.Volume) map[topology.Peer]storage.Location {
 	locations := map[topology.Peer]storage.Location{}
 	for index := range volumes {
 		for _, entry := range volumes[index].Shards {

@@ -14,6 +14,7 @@ import (
 	"restripe/internal/control/fanout"
 	"restripe/internal/control/reporting"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/suspension"
 	"restripe/internal/tablet"
 )
 
@@ -27,7 +28,7 @@ const maxCountedMessages = 10_000
 const FlushOutbox tablet.Method[metadata.Empty, metadata.Empty] = "controller.FlushOutbox"
 
 // FlushOutboxes must precede a request for a collection that is to cover foreign contents. It fails with
-// metadata.ErrSuspended while a backup delays one.
+// suspension.ErrSuspended while a backup delays one.
 func FlushOutboxes(ctx context.Context, client *mapclient.Client, clusterMap *cluster.Map) error {
 	return fanout.CallTablets(ctx, client, clusterMap, FlushOutbox, metadata.Empty{}, func(metadata.Empty) {})
 }
@@ -64,7 +65,7 @@ func (deliveries *deliverer) runDeliveries(ctx context.Context, outbox metadata.
 			reason, _, _ := strings.Cut(err.Error(), "\n")
 			deliveries.backlog.Store(&reporting.OutboxBacklog{MessageCount: messageCount, Reason: reason})
 		}
-		if errors.Is(err, metadata.ErrSuspended) {
+		if errors.Is(err, suspension.ErrSuspended) {
 			return nil
 		}
 		return err

@@ -10,7 +10,6 @@ import (
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/mapclient"
 	"restripe/internal/control/fencing"
-	"restripe/internal/metadata"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/table"
 )
@@ -40,7 +39,7 @@ func (id RequestID) findIndex(ctx context.Context, leader *tablet.Leader, key st
 }
 
 func (id RequestID) storeRecord(ctx context.Context, leader *tablet.Leader, key string) error {
-	return metadata.UpdateLocally(ctx, leader, "", func(transaction *tablet.Transaction) error {
+	return tablet.UpdateLocally(ctx, leader, "", func(transaction *tablet.Transaction) error {
 		collectionTable.Put(transaction, []byte(key), id)
 		return nil
 	})

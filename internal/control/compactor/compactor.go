@@ -31,6 +31,7 @@ import (
 	"restripe/internal/control/volumeindex"
 	"restripe/internal/control/workload"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/shard"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/table"
@@ -208,7 +209,7 @@ func (compactor *Compactor) serveRequest(ctx context.Context, request *collector
 		// The audit that follows a seal punches the blocks of failed moves, which may hold bytes that are deleted later.
 		err = compactor.sealVolumes(ctx, func(volumes []packing.Volume) (open []shard.VolumeID) {
 			for _, volume := range volumes {
-				if volume.Kind == metadata.PackedVolume && !volume.IsSealed {
+				if volume.Kind == volumemeta.PackedVolume && !volume.IsSealed {
 					open = append(open, volume.ID)
 				}
 			}
@@ -217,7 +218,7 @@ func (compactor *Compactor) serveRequest(ctx context.Context, request *collector
 		if err != nil {
 			return err
 		}
-		err = metadata.UpdateLocally(ctx, compactor.Leader, "", func(transaction *tablet.Transaction) error {
+		err = tablet.UpdateLocally(ctx, compactor.Leader, "", func(transaction *tablet.Transaction) error {
 			finishedRequestTable.Put(transaction, nil, packingEpoch)
 			requestFailureTable.Put(transaction, requestFailureKey, failure)
 			return nil
@@ -357,7 +358,7 @@ func (compactor *Compactor) sealVolumes(ctx context.Context, selectVolumes func(
 		return err
 	}
 	for _, id := range selectVolumes(volumes) {
-		err := metadata.UpdateLocally(ctx, compactor.Leader, "", func(transaction *tablet.Transaction) error {
+		err := tablet.UpdateLocally(ctx, compactor.Leader, "", func(transaction *tablet.Transaction) error {
 			_, err := allocator.SealVolume(transaction, id)
 			return err
 		})

@@ -26,6 +26,7 @@ import (
 	"restripe/internal/control/volumeindex"
 	"restripe/internal/control/workload"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/rpc/health"
 	"restripe/internal/rpc/rpctest"
 	"restripe/internal/shard"
@@ -87,7 +88,7 @@ func TestNewLeaderResumesABackgroundPassWithoutItsInterval(t *testing.T) {
 
 func TestBackgroundPassFailsNoRequest(t *testing.T) {
 	leader, _ := tablettest.StartLeaderWithRouter(t, func(host *tablet.Host) {
-		metadata.RegisterHandlers(host, func(volume *metadata.Volume, extent metadata.Extent) (isGone bool, mayRecover bool) {
+		metadata.RegisterHandlers(host, func(volume *volumemeta.Volume, extent shard.Extent) (isGone bool, mayRecover bool) {
 			return redundancy.IsExtentLost(new(cluster.Map), volume, extent)
 		}, nil)
 	})
@@ -110,25 +111,25 @@ func TestBackgroundPassFailsNoRequest(t *testing.T) {
 func TestRequestFreesOldCopyOfMoveThatPrecedesItsPasses(t *testing.T) {
 	ctx := t.Context()
 	leader, router := tablettest.StartLeaderWithRouter(t, func(host *tablet.Host) {
-		metadata.RegisterHandlers(host, func(volume *metadata.Volume, extent metadata.Extent) (isGone bool, mayRecover bool) {
+		metadata.RegisterHandlers(host, func(volume *volumemeta.Volume, extent shard.Extent) (isGone bool, mayRecover bool) {
 			return redundancy.IsExtentLost(new(cluster.Map), volume, extent)
 		}, nil)
 	})
 	_, err := metadata.UpdateMarker.Call(ctx, router, leader.GetID(), metadata.MarkerRequest{Action: metadata.CreateMarker})
 	require.NoError(t, err)
 	requireUpdate := func(update func(*tablet.Transaction) error) {
-		require.NoError(t, metadata.UpdateLocally(ctx, leader, "", update))
+		require.NoError(t, tablet.UpdateLocally(ctx, leader, "", update))
 	}
-	createExtent := func(kind metadata.VolumeKind, offset int64) metadata.Extent {
-		volume := metadata.Volume{Kind: kind, Code: metadata.NewDefaultSettings().Code, Profile: metadata.NewDefaultSettings().DefaultProfile}
+	createExtent := func(kind volumemeta.VolumeKind, offset int64) shard.Extent {
+		volume := volumemeta.Volume{Kind: kind, Code: metadata.NewDefaultSettings().Code, Profile: metadata.NewDefaultSettings().DefaultProfile}
 		requireUpdate(func(transaction *tablet.Transaction) error {
-			allocation, err := metadata.CreateVolume(transaction, leader.GetID(), 0, &volume, 100)
-			metadata.ReserveBlocks(transaction, volume.ID, allocation, 1)
+			allocation, err := volumemeta.CreateVolume(transaction, leader.GetID(), 0, &volume, 100)
+			volumemeta.ReserveBlocks(transaction, volume.ID, allocation, 1)
 			return err
 		})
-		return metadata.Extent{Volume: volume.ID, Length: 10, Shape: shard.RowShape{ChunkBlocks: 1, UsedSlots: 1}, Offset: offset}
+		return shard.Extent{Volume: volume.ID, Length: 10, Shape: shard.RowShape{ChunkBlocks: 1, UsedSlots: 1}, Offset: offset}
 	}
-	staged, packed := createExtent(metadata.StagingVolume, 0), createExtent(metadata.PackedVolume, 100)
+	staged, packed := createExtent(volumemeta.StagingVolume, 0), createExtent(volumemeta.PackedVolume, 100)
 	address := metadata.ContentAddress{ObjectAddress: metadata.ObjectAddress{Key: "key"}, Content: metadata.NewContentID()}
 	requireUpdate(func(transaction *tablet.Transaction) error {
 		return metadata.ImportObject(transaction, metadata.CommitObjectRequest{
@@ -137,14 +138,14 @@ func TestRequestFreesOldCopyOfMoveThatPrecedesItsPasses(t *testing.T) {
 		})
 	})
 	requireUpdate(func(transaction *tablet.Transaction) error {
-		members, err := metadata.ListRowMembers(transaction, staged.Volume, staged.Block)
+		members, err := volumemeta.ListRowMembers(transaction, staged.Volume, staged.Block)
 		require.NoError(t, err)
-		_, err = metadata.CommitMove(transaction, metadata.Move{Members: []metadata.MovedMember{{Member: members[0], NewExtent: packed}}})
+		_, err = volumemeta.CommitMove(transaction, volumemeta.Move{Members: []volumemeta.MovedMember{{Member: members[0], NewExtent: packed}}})
 		return err
 	})
 	getOldCopyBytes := func() int64 {
-		state, err := tablet.View(ctx, leader, func(reader tablet.Reader) (metadata.VolumeState, error) {
-			return metadata.ReadVolumeState(reader, staged.Volume)
+		state, err := tablet.View(ctx, leader, func(reader tablet.Reader) (volumemeta.VolumeState, error) {
+			return volumemeta.ReadVolumeState(reader, staged.Volume)
 		})
 		require.NoError(t, err)
 		return state.Usage.OldCopyBytes
@@ -223,34 +224,34 @@ func TestLaterPassAvoidsAnUnreachableBuilder(t *testing.T) {
 // F299.
 func TestMoveIsPostponedIfTheShardsOfAnUnreadableSourceHaveChanged(t *testing.T) {
 	for name, test := range map[string]struct {
-		changeVolume        func(*metadata.Volume)
+		changeVolume        func(*volumemeta.Volume)
 		expectsPostponement bool
 	}{
-		"shard is replaced":    {func(volume *metadata.Volume) { volume.Shards[0].Number, volume.Shards[0].Node = 1, 2 }, true},
-		"shards are unchanged": {func(volume *metadata.Volume) { volume.HasUnscrubbedDamage = true }, false},
+		"shard is replaced":    {func(volume *volumemeta.Volume) { volume.Shards[0].Number, volume.Shards[0].Node = 1, 2 }, true},
+		"shards are unchanged": {func(volume *volumemeta.Volume) { volume.HasUnscrubbedDamage = true }, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			leader, router := tablettest.StartLeaderWithRouter(t, func(host *tablet.Host) {
-				metadata.RegisterHandlers(host, func(volume *metadata.Volume, extent metadata.Extent) (isGone bool, mayRecover bool) {
+				metadata.RegisterHandlers(host, func(volume *volumemeta.Volume, extent shard.Extent) (isGone bool, mayRecover bool) {
 					return redundancy.IsExtentLost(new(cluster.Map), volume, extent)
 				}, nil)
 			})
 			_, err := metadata.UpdateMarker.Call(t.Context(), router, leader.GetID(), metadata.MarkerRequest{Action: metadata.CreateMarker})
 			require.NoError(t, err)
 			requireUpdate := func(update func(*tablet.Transaction) error) {
-				require.NoError(t, metadata.UpdateLocally(t.Context(), leader, "", update))
+				require.NoError(t, tablet.UpdateLocally(t.Context(), leader, "", update))
 			}
 			settings := metadata.NewDefaultSettings()
-			source := metadata.Volume{
-				Kind: metadata.StagingVolume, Code: settings.Code, Profile: settings.DefaultProfile,
-				Shards: []metadata.Shard{{Role: settings.Code.ListRoles(settings.DefaultProfile)[0], Node: 1}}, ShardCount: 2,
+			source := volumemeta.Volume{
+				Kind: volumemeta.StagingVolume, Code: settings.Code, Profile: settings.DefaultProfile,
+				Shards: []volumemeta.Shard{{Role: settings.Code.ListRoles(settings.DefaultProfile)[0], Node: 1}}, ShardCount: 2,
 			}
 			requireUpdate(func(transaction *tablet.Transaction) error {
-				allocation, err := metadata.CreateVolume(transaction, leader.GetID(), 0, &source, 100)
-				metadata.ReserveBlocks(transaction, source.ID, allocation, 1)
+				allocation, err := volumemeta.CreateVolume(transaction, leader.GetID(), 0, &source, 100)
+				volumemeta.ReserveBlocks(transaction, source.ID, allocation, 1)
 				return err
 			})
-			extent := metadata.Extent{Volume: source.ID, Length: 10, Shape: shard.RowShape{ChunkBlocks: 1, UsedSlots: 1}}
+			extent := shard.Extent{Volume: source.ID, Length: 10, Shape: shard.RowShape{ChunkBlocks: 1, UsedSlots: 1}}
 			address := metadata.ContentAddress{ObjectAddress: metadata.ObjectAddress{Key: "key"}, Content: metadata.NewContentID()}
 			requireUpdate(func(transaction *tablet.Transaction) error {
 				return metadata.ImportObject(transaction, metadata.CommitObjectRequest{
@@ -259,16 +260,16 @@ func TestMoveIsPostponedIfTheShardsOfAnUnreadableSourceHaveChanged(t *testing.T)
 				})
 			})
 			requireUpdate(func(transaction *tablet.Transaction) error {
-				volume, err := metadata.ReadVolume(transaction, source.ID)
+				volume, err := volumemeta.ReadVolume(transaction, source.ID)
 				require.NoError(t, err)
 				next := volume.CloneVolume()
 				test.changeVolume(&next)
-				return metadata.SwapVolume(transaction, volume, &next)
+				return volumemeta.SwapVolume(transaction, volume, &next)
 			})
 
 			m := newTestMover(t, leader, controltest.NewBudget())
 			outcome := pack.MemberResult{Failure: errkind.EncodeError(errkind.Corrupt.Errorf("too few shards to decode block 0"))}
-			err = m.handleReadOutcome(t.Context(), metadata.Member{Key: []byte("key"), Extent: extent}, &source, outcome)
+			err = m.handleReadOutcome(t.Context(), volumemeta.Member{Key: []byte("key"), Extent: extent}, &source, outcome)
 			require.Error(t, err)
 			require.Equal(t, test.expectsPostponement, isPostponement(err), err)
 			require.Equal(t, test.expectsPostponement, len(m.unreadableMembers) == 0)

@@ -17,7 +17,7 @@ import (
 	"restripe/internal/control/allocator"
 	"restripe/internal/control/packing"
 	"restripe/internal/control/workload"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/shard"
 	"restripe/internal/tablet"
 )
@@ -47,7 +47,7 @@ type movePass struct {
 	packer  *packing.Packer
 	volumes map[shard.VolumeID]*packing.Volume
 	// takenRows holds the packed rows whose members have been added, so that no member is added twice.
-	takenRows map[metadata.RowAddress]bool
+	takenRows map[volumemeta.RowAddress]bool
 	// remainingBytes estimates the members that have yet to be given to a move.
 	remainingBytes int64
 	// lacksConversionSpace is the result of the function of that name.
@@ -67,7 +67,7 @@ type movePass struct {
 	// outcomeMutex guards the other fields.
 	outcomeMutex sync.Mutex
 	// fillerRows holds the partial rows that are rewritten only because another row would be partial too.
-	fillerRows    map[metadata.RowAddress]bool
+	fillerRows    map[volumemeta.RowAddress]bool
 	hasProgressed bool
 	// failureCount counts the moves that have failed since the last success.
 	failureCount int
@@ -77,7 +77,7 @@ func newMovePass(compactor *Compactor, policy packing.Policy, epoch uint64, dead
 	return &movePass{
 		Compactor: compactor, policy: policy, epoch: epoch, deadline: deadline, endedMoves: make(chan struct{}, workload.MaxWorkerLimit),
 		packer: packing.NewPacker(policy.Settings), volumes: map[shard.VolumeID]*packing.Volume{},
-		takenRows: map[metadata.RowAddress]bool{}, fillerRows: map[metadata.RowAddress]bool{}, hasQuarantine: compactor.Cluster.GetMap().Restore.HasQuarantine,
+		takenRows: map[volumemeta.RowAddress]bool{}, fillerRows: map[volumemeta.RowAddress]bool{}, hasQuarantine: compactor.Cluster.GetMap().Restore.HasQuarantine,
 	}
 }
 
@@ -100,10 +100,10 @@ func (pass *movePass) startAllMoves(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := pass.addRows(ctx, queues[metadata.DirtyRow], packing.Candidate{IsUrgent: true, FreesSpace: true}); err != nil {
+	if err := pass.addRows(ctx, queues[volumemeta.DirtyRow], packing.Candidate{IsUrgent: true, FreesSpace: true}); err != nil {
 		return err
 	}
-	sparseRows := queues[metadata.SparseRow]
+	sparseRows := queues[volumemeta.SparseRow]
 	if err := pass.addRows(ctx, sparseRows, packing.Candidate{IsUrgent: pass.policy.AreSparseRowsUrgent(sparseRows), FreesSpace: true}); err != nil {
 		return err
 	}
@@ -114,7 +114,7 @@ func (pass *movePass) startAllMoves(ctx context.Context) error {
 		return err
 	}
 	pass.startMoves(ctx, pass.packer.MergeBuckets())
-	if err := pass.addPartialRows(ctx, queues[metadata.PartialRow], plan.Sparse); err != nil {
+	if err := pass.addPartialRows(ctx, queues[volumemeta.PartialRow], plan.Sparse); err != nil {
 		return err
 	}
 	pass.startMoves(ctx, pass.packer.Finish())
@@ -122,8 +122,8 @@ func (pass *movePass) startAllMoves(ctx context.Context) error {
 }
 
 // planMoves takes three reads if there is no work, however many volumes and rows the tablet has.
-func (pass *movePass) planMoves(ctx context.Context) (plan packing.Plan, queues map[metadata.RewriteReason][]metadata.RewritableRow, err error) {
-	indexed, err := metadata.IndexMembers(ctx, pass.Leader, pass.policy.ChunkSize, func() bool { return pass.isInterrupted(ctx) })
+func (pass *movePass) planMoves(ctx context.Context) (plan packing.Plan, queues map[volumemeta.RewriteReason][]volumemeta.RewritableRow, err error) {
+	indexed, err := volumemeta.IndexMembers(ctx, pass.Leader, pass.policy.ChunkSize, func() bool { return pass.isInterrupted(ctx) })
 	pass.Index.NoteChanges(slices.Collect(maps.Keys(indexed))...)
 	if err != nil || pass.isInterrupted(ctx) {
 		return plan, nil, err
@@ -148,12 +148,12 @@ func (pass *movePass) planMoves(ctx context.Context) (plan packing.Plan, queues 
 	conversionShare := pass.Shares.GetShare(clusterMap, workload.Kind(qos.ClassConversion))
 	pass.lacksConversionSpace = lacksConversionSpace(clusterMap, volumes, conversionShare)
 	queues, err = tablet.View(ctx, pass.Leader, pass.readQueues)
-	for _, row := range queues[metadata.SparseRow] {
+	for _, row := range queues[volumemeta.SparseRow] {
 		if !pass.policy.IsOverdue(row) {
 			pass.remainingBytes += row.LiveBytes
 		}
 	}
-	for _, row := range queues[metadata.DirtyRow] {
+	for _, row := range queues[volumemeta.DirtyRow] {
 		pass.remainingBytes += row.LiveBytes
 	}
 	return plan, queues, err
@@ -161,24 +161,24 @@ func (pass *movePass) planMoves(ctx context.Context) (plan packing.Plan, queues 
 
 // selectSurplus keeps the packed volumes open that the next pass needs for remainingBytes.
 func (pass *movePass) selectSurplus(volumes []packing.Volume) []shard.VolumeID {
-	getKeptCount := func(kind metadata.VolumeKind) int {
+	getKeptCount := func(kind volumemeta.VolumeKind) int {
 		return pass.Allocator.CountKeptVolumes(kind, pass.policy.Settings)
 	}
 	return pass.policy.SelectSurplus(volumes, getKeptCount, pass.policy.GetOpenTarget(pass.remainingBytes, pass.getConcurrency()))
 }
 
 // readQueues returns the rows of each queue that may be rewritten. An operation does not delay the removal of deleted bytes.
-func (pass *movePass) readQueues(reader tablet.Reader) (map[metadata.RewriteReason][]metadata.RewritableRow, error) {
-	queues := map[metadata.RewriteReason][]metadata.RewritableRow{}
-	for _, reason := range []metadata.RewriteReason{metadata.DirtyRow, metadata.SparseRow, metadata.PartialRow} {
-		err := metadata.ScanRewritableRows(reader, reason, func(row metadata.RewritableRow) (bool, error) {
-			if pass.hasQuarantine && (reason != metadata.DirtyRow || !row.IsDamaged) {
+func (pass *movePass) readQueues(reader tablet.Reader) (map[volumemeta.RewriteReason][]volumemeta.RewritableRow, error) {
+	queues := map[volumemeta.RewriteReason][]volumemeta.RewritableRow{}
+	for _, reason := range []volumemeta.RewriteReason{volumemeta.DirtyRow, volumemeta.SparseRow, volumemeta.PartialRow} {
+		err := volumemeta.ScanRewritableRows(reader, reason, func(row volumemeta.RewritableRow) (bool, error) {
+			if pass.hasQuarantine && (reason != volumemeta.DirtyRow || !row.IsDamaged) {
 				return false, nil
 			}
-			if reason == metadata.DirtyRow && !pass.policy.IsOverdue(row) || reason == metadata.SparseRow && !pass.policy.IsDue(row.Since) {
+			if reason == volumemeta.DirtyRow && !pass.policy.IsOverdue(row) || reason == volumemeta.SparseRow && !pass.policy.IsDue(row.Since) {
 				return false, nil
 			}
-			if volume := pass.volumes[row.Volume]; volume != nil && (volume.IsMovable() || reason == metadata.DirtyRow && !volume.IsUnreadable) {
+			if volume := pass.volumes[row.Volume]; volume != nil && (volume.IsMovable() || reason == volumemeta.DirtyRow && !volume.IsUnreadable) {
 				queues[reason] = append(queues[reason], row)
 			}
 			return len(queues[reason]) < maxQueuedRows, nil
@@ -187,8 +187,8 @@ func (pass *movePass) readQueues(reader tablet.Reader) (map[metadata.RewriteReas
 			return nil, err
 		}
 		// A move may have to keep the profile of its sources, so few should mix profiles. Wide ones are last, as their copies may grow.
-		if reason != metadata.PartialRow {
-			slices.SortStableFunc(queues[reason], func(a, b metadata.RewritableRow) int {
+		if reason != volumemeta.PartialRow {
+			slices.SortStableFunc(queues[reason], func(a, b volumemeta.RewritableRow) int {
 				return cmp.Compare(pass.volumes[b.Volume].Profile.GetOverhead(), pass.volumes[a.Volume].Profile.GetOverhead())
 			})
 		}
@@ -213,13 +213,13 @@ func (pass *movePass) checkSkippedVolumes() (err error) {
 }
 
 // addRows adds the members of packed rows, with the flags of template.
-func (pass *movePass) addRows(ctx context.Context, rows []metadata.RewritableRow, template packing.Candidate) error {
+func (pass *movePass) addRows(ctx context.Context, rows []volumemeta.RewritableRow, template packing.Candidate) error {
 	for _, row := range rows {
 		if pass.takenRows[row.RowAddress] || pass.isPastDeadline() || pass.isInterrupted(ctx) {
 			continue
 		}
-		members, err := tablet.ViewUnconfirmed(pass.Leader, func(reader tablet.Reader) ([]metadata.Member, error) {
-			return metadata.ListRowMembers(reader, row.Volume, row.Block)
+		members, err := tablet.ViewUnconfirmed(pass.Leader, func(reader tablet.Reader) ([]volumemeta.Member, error) {
+			return volumemeta.ListRowMembers(reader, row.Volume, row.Block)
 		})
 		if err != nil {
 			return err
@@ -237,8 +237,8 @@ func (pass *movePass) addRows(ctx context.Context, rows []metadata.RewritableRow
 }
 
 // addPartialRows keeps a tablet from collecting partial rows. Those of compacted volumes have been added already.
-func (pass *movePass) addPartialRows(ctx context.Context, rows []metadata.RewritableRow, compacted []shard.VolumeID) error {
-	rows = slices.DeleteFunc(rows, func(row metadata.RewritableRow) bool {
+func (pass *movePass) addPartialRows(ctx context.Context, rows []volumemeta.RewritableRow, compacted []shard.VolumeID) error {
+	rows = slices.DeleteFunc(rows, func(row volumemeta.RewritableRow) bool {
 		return pass.takenRows[row.RowAddress] || slices.Contains(compacted, row.Volume)
 	})
 	if !pass.policy.MustMergePartialRows(rows) {
@@ -255,23 +255,23 @@ func (pass *movePass) addPartialRows(ctx context.Context, rows []metadata.Rewrit
 }
 
 // AddVolumes takes a page from each of the first volumes in turn, and leaves a volume once an operation has begun on it.
-func (pass *movePass) addVolumes(ctx context.Context, ids []shard.VolumeID, onlyUnpacked bool, selectMembers func([]metadata.Member) []packing.Candidate) error {
-	var queries []metadata.MemberQuery
+func (pass *movePass) addVolumes(ctx context.Context, ids []shard.VolumeID, onlyUnpacked bool, selectMembers func([]volumemeta.Member) []packing.Candidate) error {
+	var queries []volumemeta.MemberQuery
 	for len(ids)+len(queries) > 0 && !pass.isPastDeadline() && !pass.isInterrupted(ctx) {
 		for len(ids) > 0 && len(queries) < pass.getConcurrency() {
-			queries = append(queries, metadata.MemberQuery{Volume: ids[0], Limit: memberPageSize, OnlyUnpacked: onlyUnpacked})
+			queries = append(queries, volumemeta.MemberQuery{Volume: ids[0], Limit: memberPageSize, OnlyUnpacked: onlyUnpacked})
 			ids = ids[1:]
 		}
 		query := queries[0]
 		queries = queries[1:]
-		page, err := tablet.ViewUnconfirmed(pass.Leader, func(reader tablet.Reader) (metadata.MemberPage, error) {
-			volume, err := metadata.ReadVolume(reader, query.Volume)
+		page, err := tablet.ViewUnconfirmed(pass.Leader, func(reader tablet.Reader) (volumemeta.MemberPage, error) {
+			volume, err := volumemeta.ReadVolume(reader, query.Volume)
 			if errors.Is(err, errkind.NotFound) || err == nil && packing.HasOperation(&volume.Volume) {
-				return metadata.MemberPage{IsLast: true}, nil
+				return volumemeta.MemberPage{IsLast: true}, nil
 			} else if err != nil {
-				return metadata.MemberPage{}, err
+				return volumemeta.MemberPage{}, err
 			}
-			return metadata.ListMembers(reader, query)
+			return volumemeta.ListMembers(reader, query)
 		})
 		if err != nil {
 			return err
@@ -293,7 +293,7 @@ func (pass *movePass) addMembers(ctx context.Context, members []packing.Candidat
 		if isUnreadable && pass.omissionErr == nil {
 			pass.omissionErr = wrapReadError(member.Extent, errkind.Corrupt.Errorf("an earlier move could not decode or verify the extent at offset %d", member.Extent.Offset))
 		}
-		return isUnreadable || pass.takenRows[metadata.GetRowAddress(member.Extent)]
+		return isUnreadable || pass.takenRows[volumemeta.GetRowAddress(member.Extent)]
 	})
 	pass.stateMutex.Unlock()
 	pass.startMoves(ctx, pass.packer.AddMembers(members))
@@ -345,11 +345,11 @@ func (pass *movePass) admitMove(ctx context.Context) (releaseHold func(), err er
 	return pass.Leader.HoldLeadership(ctx)
 }
 
-func (pass *movePass) recordOutcome(moved []metadata.MovedMember, err error) {
+func (pass *movePass) recordOutcome(moved []volumemeta.MovedMember, err error) {
 	pass.outcomeMutex.Lock()
 	defer pass.outcomeMutex.Unlock()
 	for _, member := range moved {
-		pass.hasProgressed = pass.hasProgressed || !pass.fillerRows[metadata.GetRowAddress(member.Extent)]
+		pass.hasProgressed = pass.hasProgressed || !pass.fillerRows[volumemeta.GetRowAddress(member.Extent)]
 	}
 	if len(moved) > 0 {
 		pass.failureCount = 0

@@ -65,7 +65,7 @@ func (progress *passProgress) storeBacklog(ctx context.Context, hasBacklog bool)
 	if progress.hasBacklog == hasBacklog {
 		return nil
 	}
-	err := metadata.UpdateLocally(ctx, progress.leader, "", func(transaction *tablet.Transaction) error {
+	err := tablet.UpdateLocally(ctx, progress.leader, "", func(transaction *tablet.Transaction) error {
 		if hasBacklog {
 			backgroundPassTable.Put(transaction, []byte(backgroundPassKey), metadata.Empty{})
 		} else {

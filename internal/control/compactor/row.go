@@ -18,7 +18,7 @@ import (
 	"restripe/internal/control/packing"
 	"restripe/internal/control/volumeapi"
 	"restripe/internal/erasure"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/rpc/health"
 	"restripe/internal/shard"
 	"restripe/internal/storage"
@@ -36,7 +36,7 @@ const (
 
 // moveRow has a storage node copy the members of row to a packed volume, and then swaps their extents. It returns the
 // members that were copied, unless all of them have changed meanwhile, also with the error of another member.
-func (compactor *Compactor) moveRow(ctx context.Context, row packing.Row, openTarget int) ([]metadata.MovedMember, error) {
+func (compactor *Compactor) moveRow(ctx context.Context, row packing.Row, openTarget int) ([]volumemeta.MovedMember, error) {
 	sources, err := compactor.readSources(row)
 	if err != nil || len(sources) == 0 {
 		return nil, err
@@ -58,12 +58,12 @@ func (compactor *Compactor) moveRow(ctx context.Context, row packing.Row, openTa
 	case err != nil:
 		return nil, err
 	}
-	move := metadata.Move{VolumeCreatedAt: volume.CreatedAt, IsPartial: row.IsPartial}
+	move := volumemeta.Move{VolumeCreatedAt: volume.CreatedAt, IsPartial: row.IsPartial}
 	var memberErr error
 	for index, outcome := range result.Members {
 		memberErr = cmp.Or(memberErr, compactor.handleReadOutcome(ctx, members[index], sources[members[index].Extent.Volume], outcome))
 		if outcome.Extent != nil {
-			move.Members = append(move.Members, metadata.MovedMember{Member: members[index], NewExtent: *outcome.Extent})
+			move.Members = append(move.Members, volumemeta.MovedMember{Member: members[index], NewExtent: *outcome.Extent})
 		}
 	}
 	if len(move.Members) == 0 {
@@ -88,7 +88,7 @@ func (compactor *Compactor) moveRow(ctx context.Context, row packing.Row, openTa
 }
 
 // sourceVolumes holds the volumes of the members of a move.
-type sourceVolumes map[shard.VolumeID]*metadata.Volume
+type sourceVolumes map[shard.VolumeID]*volumemeta.Volume
 
 func (sources sourceVolumes) combineProfiles() (profile erasure.Profile) {
 	for _, source := range sources {
@@ -106,7 +106,7 @@ func (compactor *Compactor) readSources(row packing.Row) (sourceVolumes, error) 
 			if sources[id] != nil {
 				continue
 			}
-			state, err := metadata.ReadVolumeState(reader, id)
+			state, err := volumemeta.ReadVolumeState(reader, id)
 			if err == nil {
 				sources[id] = &state.Volume
 			} else if !errors.Is(err, errkind.NotFound) {
@@ -118,7 +118,7 @@ func (compactor *Compactor) readSources(row packing.Row) (sourceVolumes, error) 
 }
 
 // prepareRequest locates the members of row, and omits those whose volume is not among sources.
-func (compactor *Compactor) prepareRequest(row packing.Row, sources sourceVolumes) (request pack.Request, members []metadata.Member) {
+func (compactor *Compactor) prepareRequest(row packing.Row, sources sourceVolumes) (request pack.Request, members []volumemeta.Member) {
 	clusterMap := compactor.Cluster.GetMap()
 	request = pack.Request{Code: clusterMap.Settings.Code, ChunkSize: clusterMap.Settings.ChunkSize, SpaceUse: selectSpaceUse(clusterMap, row)}
 	request.Sources = map[shard.VolumeID][]storage.Location{}
@@ -138,15 +138,15 @@ func (compactor *Compactor) prepareRequest(row packing.Row, sources sourceVolume
 }
 
 // reserveTarget sets the targets and blocks of request. It avoids the nodes that have failed, if enough others remain.
-func (compactor *Compactor) reserveTarget(ctx context.Context, request *pack.Request, row packing.Row, sources sourceVolumes, openTarget int) (metadata.Volume, error) {
+func (compactor *Compactor) reserveTarget(ctx context.Context, request *pack.Request, row packing.Row, sources sourceVolumes, openTarget int) (volumemeta.Volume, error) {
 	index, err := pack.PlanRow(request.Members, request.Code.DataSlots, request.ChunkSize)
 	if err != nil {
-		return metadata.Volume{}, err
+		return volumemeta.Volume{}, err
 	}
 	compactor.reservationMutex.Lock()
 	defer compactor.reservationMutex.Unlock()
 	allocation := allocator.Request{
-		ReservationRequest: volumeapi.ReservationRequest{BlockCount: index.Shape.ChunkBlocks, Avoided: compactor.listFailedNodes(), Kind: metadata.PackedVolume},
+		ReservationRequest: volumeapi.ReservationRequest{BlockCount: index.Shape.ChunkBlocks, Avoided: compactor.listFailedNodes(), Kind: volumemeta.PackedVolume},
 		OpenTarget:         openTarget, Use: request.SpaceUse, SourceProfile: sources.combineProfiles(), MovingEpoch: compactor.Index.Moves.GetMovingEpoch(),
 	}
 	if len(allocation.Avoided) > 0 && !allocator.HasEnoughSpace(compactor.Cluster.GetMap(), request.SpaceUse, allocation.Avoided...) {
@@ -217,7 +217,7 @@ func (compactor *Compactor) callBuilder(ctx context.Context, builder cluster.Nod
 
 func countFreedMembers(reader tablet.Reader, members []pack.Member) (freedCount int, err error) {
 	for _, member := range members {
-		isLive, err := metadata.IsExtentLive(reader, member.Extent)
+		isLive, err := volumemeta.IsExtentLive(reader, member.Extent)
 		if err != nil {
 			return 0, err
 		}
@@ -250,7 +250,7 @@ var errSourceShardsChanged = errors.New("the shards of a source volume have chan
 
 // handleReadOutcome reports the damage that the builder has met. It returns the failure of a member that is still live, or
 // errSourceShardsChanged if its volume no longer has the shards of source, because the builder takes a deleted file for a corrupt one.
-func (compactor *Compactor) handleReadOutcome(ctx context.Context, member metadata.Member, source *metadata.Volume, outcome pack.MemberResult) error {
+func (compactor *Compactor) handleReadOutcome(ctx context.Context, member volumemeta.Member, source *volumemeta.Volume, outcome pack.MemberResult) error {
 	for _, corrupt := range outcome.CorruptSources {
 		if _, err := compactor.Verifier.ReportDamage(ctx, volumeapi.DamageReport{Extent: member.Extent, ShardNumber: corrupt.Number}); err != nil {
 			return err
@@ -260,18 +260,18 @@ func (compactor *Compactor) handleReadOutcome(ctx context.Context, member metada
 	if failure == nil {
 		return nil
 	}
-	current, err := tablet.View(ctx, compactor.Leader, func(reader tablet.Reader) (*metadata.Volume, error) {
-		if isLive, err := metadata.IsExtentLive(reader, member.Extent); err != nil || !isLive {
+	current, err := tablet.View(ctx, compactor.Leader, func(reader tablet.Reader) (*volumemeta.Volume, error) {
+		if isLive, err := volumemeta.IsExtentLive(reader, member.Extent); err != nil || !isLive {
 			return nil, err
 		}
-		volume, err := metadata.ReadVolume(reader, member.Extent.Volume)
+		volume, err := volumemeta.ReadVolume(reader, member.Extent.Volume)
 		return &volume.Volume, err
 	})
 	if err != nil || current == nil {
 		return err
 	}
 	// The record's version also changes with each scrub and damage report, which must not postpone a real failure.
-	isSameShard := func(a, b metadata.Shard) bool { return a.Number == b.Number && a.Node == b.Node }
+	isSameShard := func(a, b volumemeta.Shard) bool { return a.Number == b.Number && a.Node == b.Node }
 	if !slices.EqualFunc(source.ListCommittedShards(), current.ListCommittedShards(), isSameShard) {
 		return errSourceShardsChanged
 	}
@@ -283,11 +283,11 @@ func (compactor *Compactor) handleReadOutcome(ctx context.Context, member metada
 	return wrapReadError(member.Extent, failure)
 }
 
-func wrapReadError(extent metadata.Extent, err error) error {
+func wrapReadError(extent shard.Extent, err error) error {
 	return fmt.Errorf("cannot read the row at block %d of volume %s: %w", extent.Block, extent.Volume, err)
 }
 
-func (compactor *Compactor) commitMove(ctx context.Context, move metadata.Move) (metadata.MoveResult, error) {
+func (compactor *Compactor) commitMove(ctx context.Context, move volumemeta.Move) (volumemeta.MoveResult, error) {
 	var unpackedBytes int64
 	for _, member := range move.Members {
 		if member.IsUnpacked {
@@ -295,8 +295,8 @@ func (compactor *Compactor) commitMove(ctx context.Context, move metadata.Move) 
 		}
 	}
 	defer compactor.Collector.BeginMoveCommit()()
-	result, err := tablet.Update(ctx, compactor.Leader, tablet.RequestID{}, "", func(transaction *tablet.Transaction) (metadata.MoveResult, error) {
-		result, err := metadata.CommitMove(transaction, move)
+	result, err := tablet.Update(ctx, compactor.Leader, tablet.RequestID{}, "", func(transaction *tablet.Transaction) (volumemeta.MoveResult, error) {
+		result, err := volumemeta.CommitMove(transaction, move)
 		packedBytes := min(unpackedBytes, result.MovedBytes)
 		fencing.RecordMovedRows(transaction, packedBytes, result.MovedBytes-packedBytes)
 		return result, err

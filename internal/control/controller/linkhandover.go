@@ -13,6 +13,7 @@ import (
 	"restripe/internal/cluster/mapclient"
 	"restripe/internal/control/converter"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/rpc"
 	"restripe/internal/rpc/health"
 	"restripe/internal/tablet"
@@ -50,7 +51,7 @@ type linkWatcher struct {
 	leader  *tablet.Leader
 	// getWorkState reports whether a step is running or postponed, and whether work has failed.
 	getWorkState func() (hasWorkers, hasFailures bool)
-	cancelSteps  func(isSelected func(metadata.Shard) bool)
+	cancelSteps  func(isSelected func(volumemeta.Shard) bool)
 }
 
 // watchLinks gives a tablet with work a relay for each storage node that is up, and that this leader has not reached in two
@@ -137,6 +138,6 @@ func (watcher *linkWatcher) updateRelays(ctx context.Context, table *rpc.RelayTa
 	}
 	searches.Wait()
 	previous := table.SwapRelays(relays)
-	hasNewRelay := func(entry metadata.Shard) bool { return relays[entry.Node].ID != 0 && previous[entry.Node].ID == 0 }
+	hasNewRelay := func(entry volumemeta.Shard) bool { return relays[entry.Node].ID != 0 && previous[entry.Node].ID == 0 }
 	watcher.cancelSteps(hasNewRelay)
 }

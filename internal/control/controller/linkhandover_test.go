@@ -14,6 +14,7 @@ import (
 	"restripe/internal/config"
 	"restripe/internal/control/controltest"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/rpc"
 	"restripe/internal/rpc/rpctest"
 	"restripe/internal/tablet"
@@ -43,7 +44,7 @@ func startVotersWithBrokenLinks(t *testing.T, isExcluded [3]bool, brokenLinks [3
 		addresses[id] = rpctest.StartEndpoint(t, credentials, topology.Peer{ID: id}).Peer.Address
 	}
 	require.NoError(t, tablet.Bootstrap(t.Context(), voters[0].service.cluster.RPC, 1, peers))
-	c := &linkWatcher{cancelSteps: func(func(metadata.Shard) bool) {}}
+	c := &linkWatcher{cancelSteps: func(func(volumemeta.Shard) bool) {}}
 	leading := waitForLeadingVoter(t, voters, func(voter *voterWithRoot, leader *tablet.Leader) bool {
 		c.self, c.cluster, c.leader = voter.service.self, voter.service.cluster, leader
 		return !slices.ContainsFunc(leader.ListMembers(), func(member tablet.Member) bool { return !member.IsCurrent })

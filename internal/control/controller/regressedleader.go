@@ -8,6 +8,7 @@ import (
 	"restripe/internal/control/fencing"
 	"restripe/internal/control/replicaset"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/suspension"
 	"restripe/internal/tablet"
 )
 
@@ -23,7 +24,7 @@ func (service *Service) CheckLeader(ctx context.Context, leader *tablet.Leader, 
 	}
 	id := leader.GetID()
 	recordedIndex := service.cluster.GetMap().Tablets[id].MembershipIndex
-	isBackupMethod := method == string(replicaset.GetMembership) || method == string(metadata.UpdateSuspension)
+	isBackupMethod := method == string(replicaset.GetMembership) || method == string(suspension.Update)
 	if id == metadata.RootTablet || isBackupMethod || leader.GetMembership().Index >= recordedIndex {
 		return nil
 	}

@@ -16,6 +16,7 @@ import (
 	"restripe/internal/control/planner"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/shard"
 )
 
@@ -26,7 +27,7 @@ const (
 
 // NewVolumes returns sealed 12+3 volumes, each in 15 random racks. Node N is in rack N%RackCount.
 // One volume in CohortCount+1 spans cohorts.
-func NewVolumes(nodeCount, volumeCount int) ([]metadata.VolumeState, planner.Environment) {
+func NewVolumes(nodeCount, volumeCount int) ([]volumemeta.VolumeState, planner.Environment) {
 	code, profile := erasure.Code{DataSlots: 12, ParitySlots: 3, Basis: erasure.Nested}, erasure.Profile{DataCount: 12, ParityCount: 3}
 	delta := cluster.Delta{Version: 1, Config: &cluster.Config{Settings: metadata.Settings{Code: code, DefaultProfile: profile, ScrubInterval: 1000 * time.Hour}}}
 	for id := 1; id <= nodeCount; id++ {
@@ -36,11 +37,11 @@ func NewVolumes(nodeCount, volumeCount int) ([]metadata.VolumeState, planner.Env
 			FreeBytes: 1 << 40, RepairFreeBytes: 1 << 40,
 		}})
 	}
-	var states []metadata.VolumeState
+	var states []volumemeta.VolumeState
 	random, now := rand.New(rand.NewPCG(1, 1)), time.Now()
 	for id := range shard.VolumeID(volumeCount) {
-		state := metadata.VolumeState{Usage: metadata.Usage{LogicalBytes: 12 << 20, BlocksByUsedSlots: map[int]int64{12: 256}}}
-		state.Volume = metadata.Volume{ID: id, Code: code, Profile: profile, IsSealed: true, Verified: metadata.ScrubMark{Time: now}}
+		state := volumemeta.VolumeState{Usage: volumemeta.Usage{LogicalBytes: 12 << 20, BlocksByUsedSlots: map[int]int64{12: 256}}}
+		state.Volume = volumemeta.Volume{ID: id, Code: code, Profile: profile, IsSealed: true, Verified: volumemeta.ScrubMark{Time: now}}
 		racks := random.Perm(RackCount)
 		for slot, role := range code.ListRoles(profile) {
 			position := CohortCount * random.IntN(nodeCount/RackCount/CohortCount)
@@ -50,7 +51,7 @@ func NewVolumes(nodeCount, volumeCount int) ([]metadata.VolumeState, planner.Env
 				position += random.IntN(CohortCount)
 			}
 			node := topology.NodeID(1 + racks[slot] + RackCount*position)
-			state.Shards = append(state.Shards, metadata.Shard{Number: state.ShardCount, Role: role, Node: node, AuditedEpoch: 1, IsTrimmed: true})
+			state.Shards = append(state.Shards, volumemeta.Shard{Number: state.ShardCount, Role: role, Node: node, AuditedEpoch: 1, IsTrimmed: true})
 			state.ShardCount++
 		}
 		states = append(states, state)
@@ -106,7 +107,7 @@ var NodeOutages = map[string]func(*cluster.Node){
 }
 
 // NewCappedSplit returns an open volume, and an environment in which a capped wave splits it.
-func NewCappedSplit(t *testing.T) (metadata.VolumeState, planner.Environment) {
+func NewCappedSplit(t *testing.T) (volumemeta.VolumeState, planner.Environment) {
 	states, environment := NewVolumes(2*RackCount*CohortCount, 1)
 	state := states[0]
 	state.IsSealed = false
@@ -118,7 +119,7 @@ func NewCappedSplit(t *testing.T) (metadata.VolumeState, planner.Environment) {
 }
 
 // RunStepsUntil applies the volume's steps, and returns them up to the first one of lastAction.
-func RunStepsUntil(t *testing.T, state metadata.VolumeState, environment planner.Environment, lastAction planner.Action) (steps []planner.Step) {
+func RunStepsUntil(t *testing.T, state volumemeta.VolumeState, environment planner.Environment, lastAction planner.Action) (steps []planner.Step) {
 	for {
 		step := planner.Decide(state, environment)
 		steps = append(steps, step)
@@ -126,7 +127,7 @@ func RunStepsUntil(t *testing.T, state metadata.VolumeState, environment planner
 		case lastAction:
 			return steps
 		case planner.Build:
-			state.Volume = *planner.ApplyBuild(&state.Volume, nil, metadata.BuildProgress{IsComplete: true})
+			state.Volume = *planner.ApplyBuild(&state.Volume, nil, volumemeta.BuildProgress{IsComplete: true})
 		default:
 			require.NotNil(t, step.Next, "step %d is %s, expected %s first", len(steps), step.Action, lastAction)
 			state.Volume = *step.Next
@@ -135,6 +136,6 @@ func RunStepsUntil(t *testing.T, state metadata.VolumeState, environment planner
 }
 
 // LoseFirstRack returns environment without the rack of the volume's first shard.
-func LoseFirstRack(state metadata.VolumeState, environment planner.Environment) planner.Environment {
+func LoseFirstRack(state volumemeta.VolumeState, environment planner.Environment) planner.Environment {
 	return NewRackEnvironment(environment, environment.Map.Nodes[state.Shards[0].Node].Rack, cluster.NodeLost)
 }

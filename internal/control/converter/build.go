@@ -19,7 +19,7 @@ import (
 	"restripe/internal/control/planner"
 	"restripe/internal/control/volumeindex"
 	"restripe/internal/control/workload"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/rpc"
 	"restripe/internal/rpc/health"
 	"restripe/internal/shard"
@@ -62,7 +62,7 @@ type volumeBuild struct {
 	// then builds, and decodes around the sources that it cannot reach.
 	hasBrokenLinks bool
 	// replacement is nil unless the step ends with this record, whose repair omits an isolated target.
-	replacement *metadata.Volume
+	replacement *volumemeta.Volume
 	// reportedSpans is the uncommitted progress that has last counted as a success of the targets.
 	reportedSpans shard.Ranges
 	// committedAt is the start of the jobs, or the last commit of their progress.
@@ -93,7 +93,7 @@ func (runner *stepRunner) buildShards(termCtx, ctx context.Context) stepResult {
 	}
 	current := &volumeBuild{stepRunner: runner, rows: live.Rows.SubtractRanges(runner.state.UndecodableBlocks), span: shard.Range{Count: live.EndBlock}}
 	if skipped := current.selectSkippedRows(ctx); len(skipped) > 0 && !isCollection(runner.step) {
-		return stepResult{next: planner.ApplyBuild(&runner.state.Volume, nil, metadata.BuildProgress{UndecodableBlocks: skipped})}
+		return stepResult{next: planner.ApplyBuild(&runner.state.Volume, nil, volumemeta.BuildProgress{UndecodableBlocks: skipped})}
 	}
 	if failure := runner.Index.Backoffs.GetFailure(runner.state.ID); failure.ListYieldingActions() != nil {
 		current.hasBrokenLinks = errors.Is(failure.Cause, build.ErrBrokenLink)
@@ -294,9 +294,9 @@ func (current *volumeBuild) refreshState() error {
 }
 
 // getProgress returns what the jobs have built and the record lacks.
-func (current *volumeBuild) getProgress() metadata.BuildProgress {
+func (current *volumeBuild) getProgress() volumemeta.BuildProgress {
 	built := current.driver.GetBuiltSpans()
-	progress := metadata.BuildProgress{
+	progress := volumemeta.BuildProgress{
 		Spans: built.SubtractRanges(current.state.Operation.ListBuiltSpans()), Rows: shard.RowSet{}, UndecodableBlocks: current.driver.GetUndecodableBlocks(),
 		IsComplete: len(shard.Ranges{}.AppendRange(current.span).SubtractRanges(built)) == 0,
 	}
@@ -320,8 +320,8 @@ func (current *volumeBuild) commitProgress(ctx context.Context) error {
 	buildCount := current.workers.countWorkers(current.state.Operation.Class) * current.environment.Map.Settings.TabletCount
 	if hasProgress && isProgressCommitDue(buildCount, time.Since(current.committedAt)) {
 		current.committedAt = time.Now()
-		err := metadata.UpdateLocally(ctx, current.Leader, "", func(transaction *tablet.Transaction) error {
-			return metadata.SwapVolume(transaction, current.state.VersionedVolume, planner.ApplyBuild(&current.state.Volume, nil, progress))
+		err := tablet.UpdateLocally(ctx, current.Leader, "", func(transaction *tablet.Transaction) error {
+			return volumemeta.SwapVolume(transaction, current.state.VersionedVolume, planner.ApplyBuild(&current.state.Volume, nil, progress))
 		})
 		// After a conflict with a report of damage, the next commit includes this progress.
 		if err != nil && !errors.Is(err, errkind.Conflict) {
@@ -382,11 +382,11 @@ func selectValidReports(reports []build.Report, live shard.Ranges) []build.Repor
 // of all tablets meet. All take their leases in the order of node IDs, so one of two competing builds gets them all.
 // leaseTimeout applies to each target.
 func (runner *stepRunner) reserveSpace(
-	ctx context.Context, state metadata.VolumeState, clusterMap *cluster.Map, leaseTimeout time.Duration,
+	ctx context.Context, state volumemeta.VolumeState, clusterMap *cluster.Map, leaseTimeout time.Duration,
 ) (failedNode topology.NodeID, err error) {
 	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
 	defer cancel()
-	for _, entry := range slices.SortedStableFunc(slices.Values(state.ListBuildTargets()), func(a, b metadata.Shard) int { return cmp.Compare(a.Node, b.Node) }) {
+	for _, entry := range slices.SortedStableFunc(slices.Values(state.ListBuildTargets()), func(a, b volumemeta.Shard) int { return cmp.Compare(a.Node, b.Node) }) {
 		use := planner.GetSpaceUse(&state, state.Operation, entry.Node)
 		leaseCtx, cancelLease := context.WithTimeout(ctx, leaseTimeout)
 		err := runner.Storage.ReserveSpace(leaseCtx, clusterMap.LocateShard(&state.Volume, entry), use, state.Usage.GetStoredBytes(entry.Role))
@@ -400,7 +400,7 @@ func (runner *stepRunner) reserveSpace(
 
 // failBuild aborts the operation if failedNode, which may be 0, has no space, so that its other targets get theirs back.
 // A node that has not answered has not refused anything, so a repair replaces it only after PersistentFailureDuration.
-func (runner *stepRunner) failBuild(next *metadata.Volume, failedNode topology.NodeID, cause error) stepResult {
+func (runner *stepRunner) failBuild(next *volumemeta.Volume, failedNode topology.NodeID, cause error) stepResult {
 	switch {
 	case errors.Is(cause, context.Canceled) || errors.Is(cause, storage.ErrObsoleteLeader):
 	case IsLinkError(cause):
@@ -414,7 +414,7 @@ func (runner *stepRunner) failBuild(next *metadata.Volume, failedNode topology.N
 		next.Operation = nil
 	case errors.Is(cause, errkind.NoSpace):
 		cause = fmt.Errorf("no space: node %s: %w", runner.environment.Map.Nodes[failedNode].Name, cause)
-		if next.ContainsShard(func(entry metadata.Shard) bool { return entry.Replacement == metadata.UnbuiltReplacement }) {
+		if next.ContainsShard(func(entry volumemeta.Shard) bool { return entry.Replacement == volumemeta.UnbuiltReplacement }) {
 			// The repair may fit without the shards of the suspended conversion.
 			next.Suspended = nil
 		} else if next.Operation.Class == qos.ClassRepair && next.Operation.SpaceUse == nil {

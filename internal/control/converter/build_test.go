@@ -17,7 +17,7 @@ import (
 	"restripe/internal/control/planner"
 	"restripe/internal/control/volumeindex"
 	"restripe/internal/erasure"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/rpc"
 	"restripe/internal/rpc/rpctest"
 	"restripe/internal/shard"
@@ -57,12 +57,12 @@ func TestAbortCancelsTheJobsOfAnEarlierLeader(t *testing.T) {
 	require.NoError(t, err)
 
 	roles := erasure.Code{DataSlots: 12, ParitySlots: 3, Basis: erasure.Nested}.ListRoles(erasure.Profile{DataCount: 12, ParityCount: 3})
-	volume := metadata.Volume{
-		Shards: []metadata.Shard{{Role: roles[0], Node: endpoint.Peer.ID}}, ShardCount: 2,
-		Operation: &metadata.Operation{Class: qos.ClassConversion, Pending: []metadata.Shard{{Number: 1, Role: roles[12], Node: endpoint.Peer.ID}}},
+	volume := volumemeta.Volume{
+		Shards: []volumemeta.Shard{{Role: roles[0], Node: endpoint.Peer.ID}}, ShardCount: 2,
+		Operation: &volumemeta.Operation{Class: qos.ClassConversion, Pending: []volumemeta.Shard{{Number: 1, Role: roles[12], Node: endpoint.Peer.ID}}},
 	}
-	require.NoError(t, metadata.UpdateLocally(t.Context(), c.Leader, "", func(transaction *tablet.Transaction) error {
-		_, err := metadata.CreateVolume(transaction, 1, 0, &volume, 1)
+	require.NoError(t, tablet.UpdateLocally(t.Context(), c.Leader, "", func(transaction *tablet.Transaction) error {
+		_, err := volumemeta.CreateVolume(transaction, 1, 0, &volume, 1)
 		return err
 	}))
 	state, err := readVolumeState(c.Leader, volume.ID)

@@ -22,7 +22,7 @@ import (
 	"restripe/internal/control/verifier"
 	"restripe/internal/control/volumeindex"
 	"restripe/internal/control/workload"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/shard"
 	"restripe/internal/storage/shardclient"
 	"restripe/internal/tablet"
@@ -65,7 +65,7 @@ func New(dependencies Dependencies) *Converter {
 }
 
 func (converter *Converter) newStepRunner(
-	state metadata.VolumeState, environment planner.Environment, step planner.Step,
+	state volumemeta.VolumeState, environment planner.Environment, step planner.Step,
 ) *stepRunner {
 	return &stepRunner{
 		Dependencies: converter.Dependencies, workers: converter.workers,
@@ -79,7 +79,7 @@ func (converter *Converter) CountConvertingVolumes(view *volumeindex.View, clust
 }
 
 // CancelStepsOnShards interrupts the running steps of the volumes that have a shard for which isSelected holds.
-func (converter *Converter) CancelStepsOnShards(isSelected func(metadata.Shard) bool) {
+func (converter *Converter) CancelStepsOnShards(isSelected func(volumemeta.Shard) bool) {
 	converter.workers.cancelSteps(isSelected)
 }
 
@@ -140,9 +140,9 @@ func (converter *Converter) runWorker(ctx context.Context, id shard.VolumeID, ru
 
 // readVolumeState asks no quorum. Only a former leader can find a stale state, and each step commits or confirms a read
 // before it changes a shard.
-func readVolumeState(leader *tablet.Leader, id shard.VolumeID) (metadata.VolumeState, error) {
-	return tablet.ViewUnconfirmed(leader, func(reader tablet.Reader) (metadata.VolumeState, error) {
-		return metadata.ReadVolumeState(reader, id)
+func readVolumeState(leader *tablet.Leader, id shard.VolumeID) (volumemeta.VolumeState, error) {
+	return tablet.ViewUnconfirmed(leader, func(reader tablet.Reader) (volumemeta.VolumeState, error) {
+		return volumemeta.ReadVolumeState(reader, id)
 	})
 }
 

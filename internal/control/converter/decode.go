@@ -10,7 +10,7 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/control/planner"
 	"restripe/internal/control/verifier"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/shard"
 	"restripe/internal/storage"
 	"restripe/internal/tablet"
@@ -85,7 +85,7 @@ func (runner *stepRunner) rebuildMissingBlocks(ctx context.Context, selectBuilde
 func (runner *stepRunner) saveReadableMembers(ctx context.Context, selectBuilder builderSelector, undecodable shard.Ranges) (shard.Ranges, error) {
 	volume, clusterMap := &runner.state.Volume, runner.environment.Map
 	firstBlocks, err := tablet.View(ctx, runner.Leader, func(reader tablet.Reader) ([]int64, error) {
-		return metadata.ListOverlappingRows(reader, volume.ID, undecodable)
+		return volumemeta.ListOverlappingRows(reader, volume.ID, undecodable)
 	})
 	if err != nil {
 		return nil, err
@@ -110,8 +110,8 @@ func (runner *stepRunner) saveReadableMembers(ctx context.Context, selectBuilder
 	if len(damagedRows) > 0 && volume.ID.IsPacked() {
 		defer runner.OnDamagedRows()
 	}
-	return undecodable, metadata.UpdateLocally(ctx, runner.Leader, "", func(transaction *tablet.Transaction) error {
-		return metadata.QueueDamagedRows(transaction, volume.ID, damagedRows)
+	return undecodable, tablet.UpdateLocally(ctx, runner.Leader, "", func(transaction *tablet.Transaction) error {
+		return volumemeta.QueueDamagedRows(transaction, volume.ID, damagedRows)
 	})
 }
 

@@ -11,7 +11,7 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/control/planner"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 )
 
 // A repair that ends before firstIsolationCheckDelay costs no check.
@@ -32,7 +32,7 @@ const slowLeaseTimeout = diskSampleCount / 2 * diskSampleInterval
 
 // reserveOrReplaceTargets is reserveSpace, except that it returns a replacement for a repair whose Begin step has selected
 // a target with a slow disk. The samples of watchTargets cover only transfers, which follow the leases.
-func (runner *stepRunner) reserveOrReplaceTargets(ctx context.Context) (replacement *metadata.Volume, failedNode topology.NodeID, err error) {
+func (runner *stepRunner) reserveOrReplaceTargets(ctx context.Context) (replacement *volumemeta.Volume, failedNode topology.NodeID, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go runner.cancelOnTargetFailure(ctx, cancel, runner.environment.Map, runner.state.ListBuildTargets())
@@ -51,7 +51,7 @@ func (runner *stepRunner) reserveOrReplaceTargets(ctx context.Context) (replacem
 
 // cancelOnTargetFailure calls cancel once one of targets that is up in decidedIn is no longer up. It returns when ctx ends.
 // interruptStaleSteps exempts a Build step, which follows the map itself only after its reservations.
-func (runner *stepRunner) cancelOnTargetFailure(ctx context.Context, cancel context.CancelFunc, decidedIn *cluster.Map, targets []metadata.Shard) {
+func (runner *stepRunner) cancelOnTargetFailure(ctx context.Context, cancel context.CancelFunc, decidedIn *cluster.Map, targets []volumemeta.Shard) {
 	for ctx.Err() == nil {
 		clusterMap, changed := runner.Cluster.WatchMap()
 		for _, entry := range targets {
@@ -73,7 +73,7 @@ type targetFault struct {
 }
 
 // replaceTarget returns a record whose repair omits fault.node, or nil if the repair keeps it.
-func (runner *stepRunner) replaceTarget(fault targetFault) *metadata.Volume {
+func (runner *stepRunner) replaceTarget(fault targetFault) *volumemeta.Volume {
 	replaceNode := planner.ReplaceRepairTarget
 	if fault.isSlow {
 		replaceNode = planner.ReplaceSlowRepairTarget

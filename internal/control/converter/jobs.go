@@ -7,7 +7,7 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/control/planner"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/storage"
 	"restripe/internal/storage/build"
 )
@@ -18,7 +18,7 @@ import (
 // Every step that removes the blocks of freed rows requires that, be it a punch, an audit or the volume's deletion: a job
 // would take the holes for damage, and read many times its bytes to decode around them. A wait requires it because it has
 // no bound, and a node keeps the progress of a job only for build.RetentionDuration.
-func requiresStoppedJobs(state *metadata.VolumeState, step planner.Step) bool {
+func requiresStoppedJobs(state *volumemeta.VolumeState, step planner.Step) bool {
 	switch step.Action {
 	case planner.Build, planner.Abort:
 		return step.NeedsStoppedJobs
@@ -29,7 +29,7 @@ func requiresStoppedJobs(state *metadata.VolumeState, step planner.Step) bool {
 	}
 }
 
-func hasUnfinishedBuild(state *metadata.VolumeState) bool {
+func hasUnfinishedBuild(state *volumemeta.VolumeState) bool {
 	return state.Operation != nil && !state.Operation.IsBuilt
 }
 
@@ -41,7 +41,7 @@ func isCollection(step planner.Step) bool {
 
 // cancelAbandonedJobs cancels the jobs of an unfinished build that the record next no longer has. An earlier leader or step may
 // have left them running, and their batches would use the cap until a target refuses a write.
-func (runner *stepRunner) cancelAbandonedJobs(ctx context.Context, next *metadata.Volume) {
+func (runner *stepRunner) cancelAbandonedJobs(ctx context.Context, next *volumemeta.Volume) {
 	volume, clusterMap := &runner.state.Volume, runner.environment.Map
 	key, hasKey := findBuildKey(volume)
 	if nextKey, _ := findBuildKey(next); !hasKey || !hasUnfinishedBuild(&runner.state) || nextKey == key {
@@ -60,7 +60,7 @@ func (runner *stepRunner) cancelAbandonedJobs(ctx context.Context, next *metadat
 }
 
 // findBuildKey accepts a nil volume.
-func findBuildKey(volume *metadata.Volume) (key build.Key, exists bool) {
+func findBuildKey(volume *volumemeta.Volume) (key build.Key, exists bool) {
 	if volume == nil || volume.Operation == nil || len(volume.Operation.Pending) == 0 {
 		return key, false
 	}

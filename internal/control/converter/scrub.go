@@ -9,7 +9,7 @@ import (
 	"restripe/internal/base/errkind"
 	"restripe/internal/control/planner"
 	"restripe/internal/erasure"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/shard"
 	"restripe/internal/storage"
 )
@@ -44,7 +44,7 @@ func (runner *stepRunner) scrubBatch(ctx context.Context) stepResult {
 // scrubPart is some blocks, and the scrub targets that hold all of them.
 type scrubPart struct {
 	ranges shard.Ranges
-	shards []metadata.Shard
+	shards []volumemeta.Shard
 }
 
 // splitByTargets divides ranges so that each of targets holds all blocks of a part or none.
@@ -64,8 +64,8 @@ func splitByTargets(ranges shard.Ranges, targets []planner.ScrubTarget) []scrubP
 // scrubRows has each node verify its checksums, and checks the parity equations on the shards' signatures.
 // A violated equation is the parity's fault, unless a data shard differs from the digest in an extent.
 // It verifies targets beside the step's shards, and ignores those that it cannot reach.
-func (runner *stepRunner) scrubRows(ctx context.Context, usedSlots int, ranges shard.Ranges, targets ...metadata.Shard) (planner.Findings, error) {
-	stored := slices.DeleteFunc(slices.Concat(runner.step.Shards, targets), func(entry metadata.Shard) bool { return !entry.Role.IsStored(usedSlots) })
+func (runner *stepRunner) scrubRows(ctx context.Context, usedSlots int, ranges shard.Ranges, targets ...volumemeta.Shard) (planner.Findings, error) {
+	stored := slices.DeleteFunc(slices.Concat(runner.step.Shards, targets), func(entry volumemeta.Shard) bool { return !entry.Role.IsStored(usedSlots) })
 	seed, signatures := rand.Uint64(), make([][]byte, len(stored))
 	findings, err := runner.callShards(stored, func(index int, location storage.Location) (err error) {
 		signatures[index], err = runner.Storage.SignRanges(ctx, location, ranges, seed)

@@ -16,7 +16,7 @@ import (
 	"restripe/internal/control/planner"
 	"restripe/internal/control/sweeper"
 	"restripe/internal/control/volumeindex"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/shard"
 	"restripe/internal/storage"
 	"restripe/internal/tablet"
@@ -37,7 +37,7 @@ const (
 type stepRunner struct {
 	*Dependencies
 	workers     *workerTable
-	state       metadata.VolumeState
+	state       volumemeta.VolumeState
 	environment planner.Environment
 	step        planner.Step
 	// followsBegin is true if the worker's previous step began the operation, so that no other leader has submitted jobs.
@@ -48,7 +48,7 @@ type stepRunner struct {
 
 // stepResult is what a step leaves to be committed. A step that has failed may still have learned something.
 type stepResult struct {
-	next        *metadata.Volume
+	next        *volumemeta.Volume
 	punchedRows []shard.Range
 	err         error
 }
@@ -79,8 +79,8 @@ func (runner *stepRunner) runStep(ctx, stepCtx context.Context) error {
 	if len(dropped) > 0 {
 		defer runner.Deletions.TrackStep()()
 	}
-	err := metadata.UpdateLocally(ctx, runner.Leader, "", func(transaction *tablet.Transaction) error {
-		metadata.RemoveFreedRows(transaction, volume.ID, result.punchedRows)
+	err := tablet.UpdateLocally(ctx, runner.Leader, "", func(transaction *tablet.Transaction) error {
+		volumemeta.RemoveFreedRows(transaction, volume.ID, result.punchedRows)
 		if !hasChanged {
 			return nil
 		}
@@ -89,7 +89,7 @@ func (runner *stepRunner) runStep(ctx, stepCtx context.Context) error {
 		}
 		fencing.RecordReplacedDataShards(transaction, &runner.state, result.next)
 		sweeper.RecordDroppedShards(transaction, volume, dropped)
-		return metadata.SwapVolume(transaction, runner.state.VersionedVolume, result.next)
+		return volumemeta.SwapVolume(transaction, runner.state.VersionedVolume, result.next)
 	})
 	runner.Index.MarkChanged(volume.ID)
 	if planner.CountDamagedShards(result.next) > planner.CountDamagedShards(volume) {
@@ -109,12 +109,12 @@ func (runner *stepRunner) runStep(ctx, stepCtx context.Context) error {
 	return result.err
 }
 
-func (runner *stepRunner) recordConversion(transaction *tablet.Transaction, next *metadata.Volume) error {
+func (runner *stepRunner) recordConversion(transaction *tablet.Transaction, next *volumemeta.Volume) error {
 	state := &runner.state
 	if state.Operation == nil || state.Operation.Profile == state.Profile || next != nil && next.Profile == state.Profile {
 		return nil
 	}
-	return metadata.RecordConversion(transaction, runner.environment.Map.Wave.ID, state.GetOperationTotals())
+	return volumemeta.RecordConversion(transaction, runner.environment.Map.Wave.ID, state.GetOperationTotals())
 }
 
 func (runner *stepRunner) performIO(termCtx, ctx context.Context) stepResult {
@@ -152,7 +152,7 @@ func (runner *stepRunner) performIO(termCtx, ctx context.Context) stepResult {
 
 // callShards calls each of shards concurrently. An answer that reports a failure of the shard's file is
 // a finding. Any other failure leaves the shard unreached, and is returned.
-func (runner *stepRunner) callShards(shards []metadata.Shard, call func(index int, location storage.Location) error) (planner.Findings, error) {
+func (runner *stepRunner) callShards(shards []volumemeta.Shard, call func(index int, location storage.Location) error) (planner.Findings, error) {
 	failures := make([]error, len(shards))
 	var calls sync.WaitGroup
 	for index, entry := range shards {
@@ -180,11 +180,11 @@ func (runner *stepRunner) auditShards(ctx context.Context) (planner.Findings, er
 	defer cancel()
 	expected, err := tablet.View(ctx, runner.Leader, func(reader tablet.Reader) ([]shard.Ranges, error) {
 		if runner.mayHaveJobs {
-			if freed, err := metadata.ListFreedRows(reader, runner.state.ID, 1); err != nil || len(freed) > 0 {
+			if freed, err := volumemeta.ListFreedRows(reader, runner.state.ID, 1); err != nil || len(freed) > 0 {
 				return nil, cmp.Or(err, errkind.Conflict.Errorf("volume %s has freed a row that its jobs may read", runner.state.ID))
 			}
 		}
-		return metadata.ListExpectedRanges(reader, runner.state.ID, runner.step.Shards)
+		return volumemeta.ListExpectedRanges(reader, runner.state.ID, runner.step.Shards)
 	})
 	if err != nil {
 		return nil, err
@@ -222,7 +222,7 @@ func (runner *stepRunner) auditShards(ctx context.Context) (planner.Findings, er
 	})
 }
 
-func (runner *stepRunner) isPendingShard(entry metadata.Shard) bool {
+func (runner *stepRunner) isPendingShard(entry volumemeta.Shard) bool {
 	return !slices.Contains(runner.state.ListCommittedShards(), entry)
 }
 
@@ -253,7 +253,7 @@ func (runner *stepRunner) punchFreedRows(ctx context.Context) stepResult {
 	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
 	defer cancel()
 	rows, err := tablet.View(ctx, runner.Leader, func(reader tablet.Reader) ([]shard.Range, error) {
-		return metadata.ListFreedRows(reader, runner.state.ID, punchBatchRows)
+		return volumemeta.ListFreedRows(reader, runner.state.ID, punchBatchRows)
 	})
 	if err != nil {
 		return stepResult{err: err}
@@ -283,7 +283,7 @@ func (runner *stepRunner) punchFreedRows(ctx context.Context) stepResult {
 
 // deleteShards leaves the files that it cannot delete to FinishDeletions. That includes the quarantined ones, because the
 // sweeps of a release may have passed since the step was decided.
-func (runner *stepRunner) deleteShards(ctx context.Context, shards []metadata.Shard) {
+func (runner *stepRunner) deleteShards(ctx context.Context, shards []volumemeta.Shard) {
 	if len(shards) == 0 {
 		return
 	}
@@ -301,8 +301,8 @@ func (runner *stepRunner) deleteShards(ctx context.Context, shards []metadata.Sh
 	})
 }
 
-func (runner *stepRunner) listLiveRows(ctx context.Context, startBlock, maxBlocks int64) (metadata.RowBatch, error) {
-	return tablet.View(ctx, runner.Leader, func(reader tablet.Reader) (metadata.RowBatch, error) {
-		return metadata.ListLiveRows(reader, runner.state.ID, startBlock, maxBlocks)
+func (runner *stepRunner) listLiveRows(ctx context.Context, startBlock, maxBlocks int64) (volumemeta.RowBatch, error) {
+	return tablet.View(ctx, runner.Leader, func(reader tablet.Reader) (volumemeta.RowBatch, error) {
+		return volumemeta.ListLiveRows(reader, runner.state.ID, startBlock, maxBlocks)
 	})
 }

@@ -13,7 +13,7 @@ import (
 	"restripe/internal/control/planner"
 	"restripe/internal/control/sweeper"
 	"restripe/internal/erasure"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/shard"
 	"restripe/internal/storage"
 	"restripe/internal/storage/shardservice"
@@ -33,11 +33,11 @@ func TestUnconfirmedLeaderDestroysNothing(t *testing.T) {
 		shardservice.NewLineageGuard(storage.Lineage{}, func(storage.Lineage) error { return nil }))
 
 	role := erasure.Code{DataSlots: 12, ParitySlots: 3, Basis: erasure.Nested}.ListRoles(erasure.Profile{DataCount: 12, ParityCount: 3})[0]
-	volume := metadata.Volume{Shards: []metadata.Shard{{Role: role, Node: endpoint.Peer.ID}}, ShardCount: 1}
-	require.NoError(t, metadata.UpdateLocally(t.Context(), c.Leader, "", func(transaction *tablet.Transaction) error {
+	volume := volumemeta.Volume{Shards: []volumemeta.Shard{{Role: role, Node: endpoint.Peer.ID}}, ShardCount: 1}
+	require.NoError(t, tablet.UpdateLocally(t.Context(), c.Leader, "", func(transaction *tablet.Transaction) error {
 		// The record has dropped the shard, so a sweep would delete its file.
-		dropped := metadata.Volume{ShardCount: 1}
-		_, err := metadata.CreateVolume(transaction, 1, 0, &dropped, 1)
+		dropped := volumemeta.Volume{ShardCount: 1}
+		_, err := volumemeta.CreateVolume(transaction, 1, 0, &dropped, 1)
 		volume.ID = dropped.ID
 		return err
 	}))
@@ -79,7 +79,7 @@ func TestUnconfirmedLeaderDestroysNothing(t *testing.T) {
 	root.Delta.Store(&cluster.Delta{Version: 1, Nodes: []cluster.Node{node}, Config: &cluster.Config{
 		FormatVersion: cluster.FormatVersion, Restore: cluster.Restore{HasQuarantine: true, HasLostMoves: true},
 	}})
-	require.NoError(t, metadata.UpdateLocally(t.Context(), c.Leader, "", func(transaction *tablet.Transaction) error {
+	require.NoError(t, tablet.UpdateLocally(t.Context(), c.Leader, "", func(transaction *tablet.Transaction) error {
 		sweeper.RecordDroppedShards(transaction, &volume, volume.Shards)
 		return nil
 	}))
@@ -105,7 +105,7 @@ type quarantineFixture struct {
 	root    *controltest.StubRoot
 	store   *shardstore.Store
 	node    cluster.Node
-	state   metadata.VolumeState
+	state   volumemeta.VolumeState
 }
 
 func newQuarantineFixture(t *testing.T) *quarantineFixture {
@@ -121,13 +121,13 @@ func newQuarantineFixture(t *testing.T) *quarantineFixture {
 	}}
 
 	role := erasure.Code{DataSlots: 12, ParitySlots: 3, Basis: erasure.Nested}.ListRoles(erasure.Profile{DataCount: 12, ParityCount: 3})[0]
-	volume := metadata.Volume{Shards: []metadata.Shard{{Role: role, Node: endpoint.Peer.ID}}, ShardCount: 1}
-	require.NoError(t, metadata.UpdateLocally(t.Context(), c.Leader, "", func(transaction *tablet.Transaction) error {
-		_, err := metadata.CreateVolume(transaction, 1, 0, &volume, 1)
+	volume := volumemeta.Volume{Shards: []volumemeta.Shard{{Role: role, Node: endpoint.Peer.ID}}, ShardCount: 1}
+	require.NoError(t, tablet.UpdateLocally(t.Context(), c.Leader, "", func(transaction *tablet.Transaction) error {
+		_, err := volumemeta.CreateVolume(transaction, 1, 0, &volume, 1)
 		return err
 	}))
-	fixture.state, err = tablet.View(t.Context(), c.Leader, func(reader tablet.Reader) (metadata.VolumeState, error) {
-		return metadata.ReadVolumeState(reader, volume.ID)
+	fixture.state, err = tablet.View(t.Context(), c.Leader, func(reader tablet.Reader) (volumemeta.VolumeState, error) {
+		return volumemeta.ReadVolumeState(reader, volume.ID)
 	})
 	require.NoError(t, err)
 	id, blocks, buffer := volume.GetShardID(volume.Shards[0]), shard.NewRanges(0, 1), make(shard.Buffer, shard.GetBufferSize(1))
@@ -191,11 +191,11 @@ func TestStepThatOutlastsTheQuarantineLeavesNoFile(t *testing.T) {
 }
 
 func TestScrubReadsOnlyTheBuiltBlocksOfEachTarget(t *testing.T) {
-	first, second := metadata.Shard{Number: 1}, metadata.Shard{Number: 2}
+	first, second := volumemeta.Shard{Number: 1}, volumemeta.Shard{Number: 2}
 	parts := splitByTargets(shard.NewRanges(0, 10), []planner.ScrubTarget{
-		{Shard: first, Spans: shard.NewRanges(0, 6)}, {Shard: second, Spans: shard.NewRanges(0, 2)}, {Shard: metadata.Shard{Number: 3}},
+		{Shard: first, Spans: shard.NewRanges(0, 6)}, {Shard: second, Spans: shard.NewRanges(0, 2)}, {Shard: volumemeta.Shard{Number: 3}},
 	})
 	require.Equal(t, []scrubPart{
-		{shard.NewRanges(0, 2), []metadata.Shard{first, second}}, {shard.NewRanges(2, 4), []metadata.Shard{first}}, {ranges: shard.NewRanges(6, 4)},
+		{shard.NewRanges(0, 2), []volumemeta.Shard{first, second}}, {shard.NewRanges(2, 4), []volumemeta.Shard{first}}, {ranges: shard.NewRanges(6, 4)},
 	}, parts)
 }

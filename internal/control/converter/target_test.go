@@ -18,7 +18,7 @@ import (
 	"restripe/internal/control/controltest"
 	"restripe/internal/control/planner"
 	"restripe/internal/control/volumeindex"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/rpc"
 	"restripe/internal/rpc/health"
 	"restripe/internal/rpc/rpctest"
@@ -49,7 +49,7 @@ func TestReservationEndsOnceItsTargetIsDown(t *testing.T) {
 
 	runner := newTestRunner(t, c)
 	runner.environment.Map = clusterMap
-	runner.state.Operation = &metadata.Operation{Class: qos.ClassConversion, Pending: []metadata.Shard{{Node: endpoint.Peer.ID}}}
+	runner.state.Operation = &volumemeta.Operation{Class: qos.ClassConversion, Pending: []volumemeta.Shard{{Node: endpoint.Peer.ID}}}
 	_, _, err = runner.reserveOrReplaceTargets(t.Context())
 	require.ErrorIs(t, err, context.Canceled)
 }
@@ -69,7 +69,7 @@ func TestRepairReportsATargetThatCannotReachItsSources(t *testing.T) {
 	}
 	leader := rpctest.StartEndpoint(t, credentials, topology.Peer{ID: 3})
 	current := &volumeBuild{stepRunner: newTestRunner(t, &controltest.Term{Storage: shardclient.New(leader.Client)})}
-	current.state.Operation = &metadata.Operation{Class: qos.ClassRepair}
+	current.state.Operation = &volumemeta.Operation{Class: qos.ClassRepair}
 	current.layout.Store(layout)
 
 	var checks sync.WaitGroup
@@ -118,7 +118,7 @@ func TestRepairReportsASlowTargetRepeatedly(t *testing.T) {
 	term := &controltest.Term{Storage: shardclient.New(leader.Client), Cluster: &mapclient.Client{RPC: leader.Client}}
 	current := &volumeBuild{stepRunner: newTestRunner(t, term)}
 	current.followsBegin = true
-	current.state.Operation = &metadata.Operation{Class: qos.ClassRepair}
+	current.state.Operation = &volumemeta.Operation{Class: qos.ClassRepair}
 	current.layout.Store(&storage.BuildLayout{Targets: []storage.Location{{Peer: target.Peer}}})
 
 	var checks sync.WaitGroup

@@ -13,7 +13,7 @@ import (
 	"restripe/internal/control/planner"
 	"restripe/internal/control/volumeindex"
 	"restripe/internal/control/workload"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/shard"
 )
 
@@ -38,7 +38,7 @@ func newWorkerTable(shares *workload.Shares, backoffs *volumeindex.BackoffTable)
 
 // beginStep records the step that a worker is about to run, which cancel interrupts. followsBegin is that of stepRunner.
 func (workers *workerTable) beginStep(
-	running *worker, state metadata.VolumeState, step planner.Step, decidedIn *cluster.Map, cancel context.CancelFunc,
+	running *worker, state volumemeta.VolumeState, step planner.Step, decidedIn *cluster.Map, cancel context.CancelFunc,
 ) (followsBegin bool) {
 	workers.mutex.Lock()
 	defer workers.mutex.Unlock()
@@ -54,7 +54,7 @@ func (workers *workerTable) removeWorker(id shard.VolumeID) {
 }
 
 // cancelSteps interrupts the running steps of the volumes that have a shard for which isSelected holds.
-func (workers *workerTable) cancelSteps(isSelected func(metadata.Shard) bool) {
+func (workers *workerTable) cancelSteps(isSelected func(volumemeta.Shard) bool) {
 	workers.mutex.Lock()
 	defer workers.mutex.Unlock()
 	for _, running := range workers.running {
@@ -96,7 +96,7 @@ type worker struct {
 	isSalvaging bool
 	// cancelStep, if not nil, interrupts the step that is running, which was decided for state in decidedIn.
 	cancelStep context.CancelFunc
-	state      metadata.VolumeState
+	state      volumemeta.VolumeState
 	step       planner.Step
 	decidedIn  *cluster.Map
 }
@@ -111,7 +111,7 @@ func (workers *workerTable) interruptStaleSteps(environment planner.Environment)
 		if running.cancelStep == nil || running.decidedIn == clusterMap {
 			continue
 		}
-		hasNodeFailed := slices.ContainsFunc(running.state.ListAllShards(), func(entry metadata.Shard) bool {
+		hasNodeFailed := slices.ContainsFunc(running.state.ListAllShards(), func(entry volumemeta.Shard) bool {
 			return running.decidedIn.Nodes[entry.Node].GetShardState() == cluster.NodeUp && clusterMap.Nodes[entry.Node].GetShardState() != cluster.NodeUp
 		})
 		if hasNodeFailed && (running.step.Action != planner.Build || planner.Decide(running.state, environment).Action == planner.Abort) {
@@ -121,7 +121,7 @@ func (workers *workerTable) interruptStaleSteps(environment planner.Environment)
 }
 
 // decideWorkerStep is planner.Decide for a volume that has a worker.
-func (workers *workerTable) decideWorkerStep(state metadata.VolumeState, environment planner.Environment) planner.Step {
+func (workers *workerTable) decideWorkerStep(state volumemeta.VolumeState, environment planner.Environment) planner.Step {
 	step := planner.Decide(state, environment)
 	workers.mutex.Lock()
 	defer workers.mutex.Unlock()
@@ -264,12 +264,12 @@ func (workers *workerTable) mustYield(step planner.Step) bool {
 }
 
 // mayHaveJobsLocked is true unless this leader knows that no job of the volume is running.
-func (workers *workerTable) mayHaveJobsLocked(state *metadata.VolumeState) bool {
+func (workers *workerTable) mayHaveJobsLocked(state *volumemeta.VolumeState) bool {
 	return hasUnfinishedBuild(state) && !workers.stoppedBuilds[state.ID]
 }
 
 // selectStepLocked returns step, or the collection that has to precede it, and its pool. A collection waits for no build's worker.
-func (workers *workerTable) selectStepLocked(state *metadata.VolumeState, step planner.Step, clusterMap *cluster.Map) (planner.Step, workerPool) {
+func (workers *workerTable) selectStepLocked(state *volumemeta.VolumeState, step planner.Step, clusterMap *cluster.Map) (planner.Step, workerPool) {
 	if workers.mayHaveJobsLocked(state) && requiresStoppedJobs(state, step) {
 		class := state.Operation.Class
 		return planner.Step{Action: planner.Build, Class: class}, workerPool{class: class, isPunch: true}
@@ -278,7 +278,7 @@ func (workers *workerTable) selectStepLocked(state *metadata.VolumeState, step p
 }
 
 // decideStep returns the next step of a worker, its pool, and whether jobs may be running meanwhile.
-func (workers *workerTable) decideStep(state *metadata.VolumeState, environment planner.Environment) (step planner.Step, pool workerPool, mayHaveJobs bool) {
+func (workers *workerTable) decideStep(state *volumemeta.VolumeState, environment planner.Environment) (step planner.Step, pool workerPool, mayHaveJobs bool) {
 	step = workers.decideWorkerStep(*state, environment)
 	workers.mutex.Lock()
 	defer workers.mutex.Unlock()
@@ -334,12 +334,12 @@ func (workers *workerTable) findCongestionLocked(pool workerPool, clusterMap *cl
 	return found
 }
 
-func (found congestion) affectsVolume(volume *metadata.Volume) bool {
-	return len(found.nodes) > 0 && volume.ContainsShard(func(entry metadata.Shard) bool { return found.nodes[entry.Node] })
+func (found congestion) affectsVolume(volume *volumemeta.Volume) bool {
+	return len(found.nodes) > 0 && volume.ContainsShard(func(entry volumemeta.Shard) bool { return found.nodes[entry.Node] })
 }
 
 // extendLimit returns the number of running workers below which the pool takes volume.
-func (found congestion) extendLimit(workerLimit int, volume *metadata.Volume) int {
+func (found congestion) extendLimit(workerLimit int, volume *volumemeta.Volume) int {
 	if found.affectsVolume(volume) {
 		return workerLimit
 	}

@@ -18,26 +18,26 @@ import (
 	"restripe/internal/control/sweeper"
 	"restripe/internal/control/volumeindex"
 	"restripe/internal/control/workload"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/shard"
 )
 
 func TestJobsAreStoppedOnceBeforeEachStepThatNeedsIt(t *testing.T) {
-	restartSource := func(state *metadata.VolumeState, clusterMap *cluster.Map) {
+	restartSource := func(state *volumemeta.VolumeState, clusterMap *cluster.Map) {
 		node := clusterMap.Nodes[state.Shards[0].Node]
 		node.Epoch++
 		clusterMap.Nodes[node.ID] = node
 	}
 	for name, test := range map[string]struct {
-		change           func(*metadata.VolumeState, *cluster.Map)
+		change           func(*volumemeta.VolumeState, *cluster.Map)
 		action           planner.Action
 		expectCollection bool
 	}{
-		"punch": {func(state *metadata.VolumeState, _ *cluster.Map) { state.HasFreedRows = true }, planner.Punch, true},
-		"deletion": {func(state *metadata.VolumeState, _ *cluster.Map) {
-			state.HasFreedRows, state.Usage = true, metadata.Usage{}
+		"punch": {func(state *volumemeta.VolumeState, _ *cluster.Map) { state.HasFreedRows = true }, planner.Punch, true},
+		"deletion": {func(state *volumemeta.VolumeState, _ *cluster.Map) {
+			state.HasFreedRows, state.Usage = true, volumemeta.Usage{}
 		}, planner.Delete, true},
-		"pause":                    {func(_ *metadata.VolumeState, clusterMap *cluster.Map) { clusterMap.Wave.State = cluster.WavePaused }, planner.Wait, true},
+		"pause":                    {func(_ *volumemeta.VolumeState, clusterMap *cluster.Map) { clusterMap.Wave.State = cluster.WavePaused }, planner.Wait, true},
 		"audit that trims nothing": {restartSource, planner.Audit, false},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -66,8 +66,8 @@ func TestJobsAreStoppedOnceBeforeEachStepThatNeedsIt(t *testing.T) {
 
 // A repair audits restarted nodes before it punches, and that audit trims the freed rows.
 func TestAuditThatTrimsFreedRowsRequiresStoppedJobs(t *testing.T) {
-	state := &metadata.VolumeState{HasFreedRows: true}
-	state.Operation = &metadata.Operation{}
+	state := &volumemeta.VolumeState{HasFreedRows: true}
+	state.Operation = &volumemeta.Operation{}
 	step, _ := newTestWorkers().selectStepLocked(state, planner.Step{Action: planner.Audit}, &cluster.Map{})
 	require.True(t, isCollection(step))
 }
@@ -193,7 +193,7 @@ func newSweeperDependencies(term *controltest.Term) sweeper.Dependencies {
 
 // newTestRunner returns a runner without a volume.
 func newTestRunner(t *testing.T, term *controltest.Term) *stepRunner {
-	return newTestConverter(t, term).newStepRunner(metadata.VolumeState{}, planner.Environment{}, planner.Step{})
+	return newTestConverter(t, term).newStepRunner(volumemeta.VolumeState{}, planner.Environment{}, planner.Step{})
 }
 
 func TestMostEndangeredVolumesAreRepairedFirst(t *testing.T) {

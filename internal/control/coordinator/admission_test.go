@@ -9,7 +9,7 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 )
 
 func TestAdmissionOfUnknownNodes(t *testing.T) {
@@ -21,7 +21,7 @@ func TestAdmissionOfUnknownNodes(t *testing.T) {
 		role         config.Role
 		name         string
 		disk         DiskIdentity
-		restoreEpoch metadata.RestoreEpoch
+		restoreEpoch volumemeta.RestoreEpoch
 		expected     error
 	}{
 		"new name":                       {storage, "new", DiskIdentity{}, 0, nil},

@@ -71,7 +71,7 @@ func importHistories(editor mapEditor, request ImportRequest) error {
 
 // updateCohortRecords observes every cohort under the current map, and stores the records that are due or that change reports as changed.
 func (c *coordinator) updateCohortRecords(ctx context.Context, change func(*cohortRecord) bool) error {
-	return metadata.UpdateLocally(ctx, c.leader, cohortLockKey, func(transaction *tablet.Transaction) error {
+	return tablet.UpdateLocally(ctx, c.leader, cohortLockKey, func(transaction *tablet.Transaction) error {
 		loaded, err := c.loadSnapshot(transaction)
 		if err != nil {
 			return err

@@ -8,7 +8,7 @@ import (
 
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/tablet"
 )
 
@@ -33,17 +33,17 @@ type nodeCounters struct {
 	// Traffic is nil if the node has not answered since before the wave.
 	Traffic *ClassTraffic `cbor:"2,keyasint,omitempty"`
 	// Moved is the node's conversion traffic in the wave. Its network bytes are those sent plus those received.
-	Moved metadata.Traffic `cbor:"3,keyasint,omitzero"`
+	Moved volumemeta.Traffic `cbor:"3,keyasint,omitzero"`
 }
 
 // NodeLoad compares the conversion traffic of single nodes. Its network bytes are those sent plus those received.
 type NodeLoad struct {
 	// Busiest is the traffic of the node BusiestName, which has the largest sum of network and disk bytes.
-	BusiestName string           `cbor:"1,keyasint" json:"busiest_name"`
-	Busiest     metadata.Traffic `cbor:"2,keyasint" json:"busiest"`
+	BusiestName string             `cbor:"1,keyasint" json:"busiest_name"`
+	Busiest     volumemeta.Traffic `cbor:"2,keyasint" json:"busiest"`
 	// Mean covers NodeCount nodes: those that have moved bytes, and the selected cohorts' storage nodes that are up.
-	Mean      metadata.Traffic `cbor:"3,keyasint" json:"mean"`
-	NodeCount int              `cbor:"4,keyasint" json:"node_count"`
+	Mean      volumemeta.Traffic `cbor:"3,keyasint" json:"mean"`
+	NodeCount int                `cbor:"4,keyasint" json:"node_count"`
 }
 
 func newWaveCounters(clusterMap *cluster.Map, replies map[topology.NodeID]*ProbeReply) waveCounters {
@@ -72,12 +72,12 @@ func (counters *waveCounters) addReplies(replies map[topology.NodeID]*ProbeReply
 	}
 }
 
-func sumBytes(traffic metadata.Traffic) int64 {
+func sumBytes(traffic volumemeta.Traffic) int64 {
 	return traffic.NetworkBytes + traffic.DiskReadBytes + traffic.DiskWriteBytes
 }
 
 func (counters *waveCounters) getNodeLoad(clusterMap *cluster.Map) (load NodeLoad) {
-	var total metadata.Traffic
+	var total volumemeta.Traffic
 	for _, id := range slices.Sorted(maps.Keys(counters.Nodes)) {
 		node, moved := clusterMap.Nodes[id], counters.Nodes[id].Moved
 		if _, isSelected := clusterMap.Wave.Targets[node.Cohort]; isSelected && node.IsUpStorage() || sumBytes(moved) > 0 {
@@ -88,7 +88,7 @@ func (counters *waveCounters) getNodeLoad(clusterMap *cluster.Map) (load NodeLoa
 		}
 	}
 	divisor := int64(max(1, load.NodeCount))
-	load.Mean = metadata.Traffic{NetworkBytes: total.NetworkBytes / divisor, DiskReadBytes: total.DiskReadBytes / divisor, DiskWriteBytes: total.DiskWriteBytes / divisor}
+	load.Mean = volumemeta.Traffic{NetworkBytes: total.NetworkBytes / divisor, DiskReadBytes: total.DiskReadBytes / divisor, DiskWriteBytes: total.DiskWriteBytes / divisor}
 	return load
 }
 

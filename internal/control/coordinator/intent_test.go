@@ -25,7 +25,7 @@ type rootFixture struct {
 
 func newRootFixture(t *testing.T, node cluster.Node) rootFixture {
 	f := rootFixture{t, NewService(nil), tablettest.StartLeader(t)}
-	require.NoError(t, metadata.UpdateLocally(t.Context(), f.leader, "", func(transaction *tablet.Transaction) error {
+	require.NoError(t, tablet.UpdateLocally(t.Context(), f.leader, "", func(transaction *tablet.Transaction) error {
 		editor := mapEditor{transaction: transaction}
 		editor.putConfig(cluster.Config{Settings: metadata.NewDefaultSettings()})
 		editor.putNode(node)

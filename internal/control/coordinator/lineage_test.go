@@ -7,7 +7,7 @@ import (
 
 	"restripe/internal/cluster"
 	"restripe/internal/control/fencing"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/storage"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/tablettest"
@@ -15,8 +15,8 @@ import (
 
 func TestRootAcceptsOnlyLineagesThatExtendTheAcceptedOne(t *testing.T) {
 	leader, service := tablettest.StartLeader(t), NewService(nil)
-	setRestoreEpoch := func(epoch metadata.RestoreEpoch) {
-		require.NoError(t, metadata.UpdateLocally(t.Context(), leader, "", func(transaction *tablet.Transaction) error {
+	setRestoreEpoch := func(epoch volumemeta.RestoreEpoch) {
+		require.NoError(t, tablet.UpdateLocally(t.Context(), leader, "", func(transaction *tablet.Transaction) error {
 			mapEditor{transaction: transaction}.putConfig(cluster.Config{Restore: cluster.Restore{Epoch: epoch}})
 			return nil
 		}))

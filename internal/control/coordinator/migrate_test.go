@@ -21,7 +21,7 @@ func TestOlderRecordsFormatIsRaisedBeforeMapIsServed(t *testing.T) {
 			config.Settings.PackDelay *= 2
 			config.Settings.StagingChunkSize /= 2
 		}
-		require.NoError(t, metadata.UpdateLocally(t.Context(), leader, "", func(transaction *tablet.Transaction) error {
+		require.NoError(t, tablet.UpdateLocally(t.Context(), leader, "", func(transaction *tablet.Transaction) error {
 			stored := config
 			if storedFormat <= 3 {
 				stored.Settings.RangeSplitObjects = 0

@@ -294,7 +294,7 @@ func TestRandomMountsAdmitOnlyCompleteNodes(t *testing.T) {
 	errRollback := errors.New("the history has ended")
 	for seed := range uint64(*mountSeedCount) {
 		var violation error
-		err := metadata.UpdateLocally(t.Context(), leader, "", func(transaction *tablet.Transaction) error {
+		err := tablet.UpdateLocally(t.Context(), leader, "", func(transaction *tablet.Transaction) error {
 			emptyMap := new(cluster.Map).ApplyDelta(cluster.Delta{
 				Config: &cluster.Config{Settings: metadata.NewDefaultSettings(), InitializationID: mountInitializationID},
 			})

@@ -10,6 +10,7 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/tablettest"
 )
@@ -138,7 +139,7 @@ func TestNodesOfFailedDelegateMoveToTheirSecondary(t *testing.T) {
 
 func TestWaveCountersSpanRestarts(t *testing.T) {
 	newReply := func(incarnation uint64, sentBytes, receivedBytes int64) *ProbeReply {
-		traffic := ClassTraffic{Conversion: metadata.Traffic{NetworkBytes: sentBytes}, ConversionReceivedBytes: receivedBytes}
+		traffic := ClassTraffic{Conversion: volumemeta.Traffic{NetworkBytes: sentBytes}, ConversionReceivedBytes: receivedBytes}
 		return &ProbeReply{Info: cluster.NodeInfo{Incarnation: incarnation}, Traffic: traffic}
 	}
 	clusterMap := &cluster.Map{Nodes: map[topology.NodeID]cluster.Node{1: {NodeInfo: cluster.NodeInfo{Name: "n1"}}, 2: {NodeInfo: cluster.NodeInfo{Name: "n2"}}}}
@@ -146,6 +147,6 @@ func TestWaveCountersSpanRestarts(t *testing.T) {
 	counters.addReplies(map[topology.NodeID]*ProbeReply{1: newReply(7, 1010, 0), 2: newReply(8, 0, 1010)})
 	counters.addReplies(map[topology.NodeID]*ProbeReply{1: newReply(7, 1010, 0), 2: newReply(9, 30, 0)})
 	require.EqualValues(t, 40, counters.Measured.Conversion.NetworkBytes)
-	expected := NodeLoad{BusiestName: "n2", Busiest: metadata.Traffic{NetworkBytes: 40}, Mean: metadata.Traffic{NetworkBytes: 25}, NodeCount: 2}
+	expected := NodeLoad{BusiestName: "n2", Busiest: volumemeta.Traffic{NetworkBytes: 40}, Mean: volumemeta.Traffic{NetworkBytes: 25}, NodeCount: 2}
 	require.Equal(t, expected, counters.getNodeLoad(clusterMap))
 }

@@ -12,7 +12,7 @@ import (
 	"restripe/internal/cluster/reconfig"
 	"restripe/internal/config"
 	"restripe/internal/erasure"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/placement"
 )
 
@@ -89,7 +89,7 @@ func TestNodeThatEntersAFrozenCohortGetsItsProfile(t *testing.T) {
 	clusterMap := f.editMap(func(editor mapEditor) error {
 		return confirmLabels(editor, map[topology.NodeID]cluster.NodeLabels{1: labels})
 	})
-	volume := metadata.Volume{Profile: clusterMap.GetPolicy("c0").Profile, Shards: []metadata.Shard{{Node: 1}, {Node: 2}}}
+	volume := volumemeta.Volume{Profile: clusterMap.GetPolicy("c0").Profile, Shards: []volumemeta.Shard{{Node: 1}, {Node: 2}}}
 	require.Equal(t, narrow, clusterMap.GetTargetProfile(&volume))
 }
 
@@ -136,9 +136,9 @@ func TestNodeThatEntersAFrozenCohortLeavesOtherVolumesFrozen(t *testing.T) {
 	clusterMap := f.editMap(func(editor mapEditor) error {
 		return confirmLabels(editor, map[topology.NodeID]cluster.NodeLabels{1: labels})
 	})
-	volume := metadata.Volume{Profile: clusterMap.GetPolicy("c0").Profile, Shards: []metadata.Shard{{Node: 2}}}
+	volume := volumemeta.Volume{Profile: clusterMap.GetPolicy("c0").Profile, Shards: []volumemeta.Shard{{Node: 2}}}
 	require.Equal(t, volume.Profile, clusterMap.GetTargetProfile(&volume))
-	volume.Shards = append(volume.Shards, metadata.Shard{Node: 1})
+	volume.Shards = append(volume.Shards, volumemeta.Shard{Node: 1})
 	require.Equal(t, erasure.Profile{DataCount: 6, ParityCount: 3}, clusterMap.GetTargetProfile(&volume))
 
 	f.editMap(func(editor mapEditor) error {
@@ -230,7 +230,7 @@ func TestNewCohortIsNarrowedOnlyAsFarAsTheFailureDomainRequires(t *testing.T) {
 				return confirmLabels(editor, map[topology.NodeID]cluster.NodeLabels{1: labels})
 			})
 			require.Equal(t, test.expectedTarget, getFittedProfile(clusterMap, "new"))
-			volume := metadata.Volume{Profile: test.former, Shards: []metadata.Shard{{Node: 1}, {Node: 2}}}
+			volume := volumemeta.Volume{Profile: test.former, Shards: []volumemeta.Shard{{Node: 1}, {Node: 2}}}
 			require.Equal(t, test.expectedTarget, clusterMap.GetTargetProfile(&volume))
 		})
 	}

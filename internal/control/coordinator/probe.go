@@ -7,7 +7,7 @@ import (
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/rpc"
 	"restripe/internal/storage"
 	"restripe/internal/tablet"
@@ -83,9 +83,9 @@ type ProbeReply struct {
 
 // ClassTraffic is the traffic of the background classes.
 type ClassTraffic struct {
-	Conversion metadata.Traffic `cbor:"1,keyasint,omitzero"`
-	Repair     metadata.Traffic `cbor:"2,keyasint,omitzero"`
-	Scrub      metadata.Traffic `cbor:"3,keyasint,omitzero"`
+	Conversion volumemeta.Traffic `cbor:"1,keyasint,omitzero"`
+	Repair     volumemeta.Traffic `cbor:"2,keyasint,omitzero"`
+	Scrub      volumemeta.Traffic `cbor:"3,keyasint,omitzero"`
 	// ConversionReceivedBytes are also in the NetworkBytes of their senders.
 	ConversionReceivedBytes int64 `cbor:"4,keyasint,omitempty"`
 }

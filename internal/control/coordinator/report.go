@@ -16,7 +16,7 @@ import (
 	"restripe/internal/config"
 	"restripe/internal/control/replicaset"
 	"restripe/internal/control/reporting"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/tablet"
 )
 
@@ -306,7 +306,7 @@ func (c *coordinator) previewWave(ctx context.Context, request cluster.WaveReque
 	summary, err := reporting.CollectSummaries(ctx, c.cluster, clusterMap, &preview)
 	return WaveProgress{
 		Window: preview.Settings.ConversionWindow, Wave: preview.Wave, Remaining: summary.Remaining, Backlog: summary.Conversion, ForcedMoveBytes: summary.ForcedMoveBytes,
-		Measured:        ClassTraffic{Scrub: metadata.Traffic{DiskReadBytes: summary.ForcedScrubBytes}},
+		Measured:        ClassTraffic{Scrub: volumemeta.Traffic{DiskReadBytes: summary.ForcedScrubBytes}},
 		Shortfalls:      summary.SpaceDemands.ListShortfalls(c.probeFreeSpace(ctx, clusterMap)),
 		MinDuration:     summary.LinkDemands.ComputeMinWaveDuration(clusterMap, summary.Remaining.Minimum.NetworkBytes),
 		PlannedDuration: summary.LinkDemands.EstimateWave(clusterMap, summary.Remaining.Minimum.NetworkBytes),

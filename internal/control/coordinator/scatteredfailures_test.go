@@ -12,6 +12,7 @@ import (
 	"restripe/internal/control/planner"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 )
 
 func TestExclusionAddsNoFailureToAVolumeWithScatteredLosses(t *testing.T) {
@@ -29,10 +30,10 @@ func TestExclusionAddsNoFailureToAVolumeWithScatteredLosses(t *testing.T) {
 	for _, id := range planExclusion((&cluster.Map{}).ApplyDelta(delta), delta.Nodes[lostCount:], []link{{4, 5}}, nil) {
 		delta.Nodes[id-1].State, delta.Nodes[id-1].DownReason = cluster.NodeLost, cluster.BrokenLink
 	}
-	state := metadata.VolumeState{Usage: metadata.Usage{LogicalBytes: 12 << 20, BlocksByUsedSlots: map[int]int64{12: 256}}}
-	state.Volume = metadata.Volume{Code: delta.Config.Settings.Code, Profile: erasure.Profile{DataCount: 12, ParityCount: 3}, IsSealed: true}
+	state := volumemeta.VolumeState{Usage: volumemeta.Usage{LogicalBytes: 12 << 20, BlocksByUsedSlots: map[int]int64{12: 256}}}
+	state.Volume = volumemeta.Volume{Code: delta.Config.Settings.Code, Profile: erasure.Profile{DataCount: 12, ParityCount: 3}, IsSealed: true}
 	for slot, role := range state.Code.ListRoles(state.Profile) {
-		state.Shards = append(state.Shards, metadata.Shard{Number: state.ShardCount, Role: role, Node: topology.NodeID(slot + 1), IsTrimmed: true})
+		state.Shards = append(state.Shards, volumemeta.Shard{Number: state.ShardCount, Role: role, Node: topology.NodeID(slot + 1), IsTrimmed: true})
 		state.ShardCount++
 	}
 	step := planner.Decide(state, planner.Environment{Map: (&cluster.Map{}).ApplyDelta(delta)})

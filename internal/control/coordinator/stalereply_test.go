@@ -44,7 +44,7 @@ func newStaleReplyFixture(t *testing.T, state cluster.NodeState) staleReplyFixtu
 	client.GetMap().Version = 1 << 32
 	f := staleReplyFixture{&coordinator{monitor: newMonitor(t.Context(), NewService(client), leader)}, onCommit}
 	nodes := []cluster.Node{{NodeInfo: cluster.NodeInfo{ID: checkedNodeID}, State: state, Epoch: 1}, {NodeInfo: cluster.NodeInfo{ID: joiningNodeID}, State: cluster.NodeUp}}
-	require.NoError(t, metadata.UpdateLocally(t.Context(), leader, "", func(transaction *tablet.Transaction) error {
+	require.NoError(t, tablet.UpdateLocally(t.Context(), leader, "", func(transaction *tablet.Transaction) error {
 		editor := mapEditor{transaction: transaction}
 		editor.putConfig(cluster.Config{Settings: metadata.NewDefaultSettings()})
 		for _, node := range nodes {

@@ -329,7 +329,7 @@ func (c *coordinator) sweepBatch(ctx context.Context, clusterMap *cluster.Map, r
 			nodeErr = fmt.Errorf("node %s: %s", node.Name, result.Failure)
 		}
 	}
-	return errors.Join(nodeErr, metadata.UpdateLocally(ctx, c.leader, "", func(transaction *tablet.Transaction) error {
+	return errors.Join(nodeErr, tablet.UpdateLocally(ctx, c.leader, "", func(transaction *tablet.Transaction) error {
 		for id, record := range finished {
 			sweepTable.Put(transaction, table.AppendInteger(nil, id), record)
 		}

@@ -8,12 +8,12 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/mapclient"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/tablet"
 )
 
 // newPublication describes tablet 1.
-func newPublication(membershipIndex uint64, epoch metadata.RestoreEpoch, voters ...topology.NodeID) mapclient.Publication {
+func newPublication(membershipIndex uint64, epoch volumemeta.RestoreEpoch, voters ...topology.NodeID) mapclient.Publication {
 	membership := tablet.Membership{Term: 1, Index: membershipIndex}
 	for _, id := range voters {
 		membership.Peers, membership.Voters = append(membership.Peers, topology.Peer{ID: id}), append(membership.Voters, uint64(id))

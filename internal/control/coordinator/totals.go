@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"restripe/internal/control/reporting"
-	"restripe/internal/metadata"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/table"
 )
@@ -156,7 +155,7 @@ func (cache *totalsCache) storeTotals(ctx context.Context) error {
 	if len(due) == 0 {
 		return nil
 	}
-	err := metadata.UpdateLocally(ctx, cache.leader, totalsLockKey, func(transaction *tablet.Transaction) error {
+	err := tablet.UpdateLocally(ctx, cache.leader, totalsLockKey, func(transaction *tablet.Transaction) error {
 		for id, record := range due {
 			totalsTable.Put(transaction, table.AppendInteger(nil, id), record)
 		}

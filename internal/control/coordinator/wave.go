@@ -13,6 +13,7 @@ import (
 	"restripe/internal/cluster/reconfig"
 	"restripe/internal/control/reporting"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/tablet"
 )
 
@@ -49,11 +50,11 @@ type WaveStateRequest struct {
 
 // WaveProgress is the latest wave as the coordinator last saw it.
 type WaveProgress struct {
-	Wave      cluster.Wave              `cbor:"1,keyasint"`
-	Converted metadata.ConversionTotals `cbor:"2,keyasint"`
-	Remaining metadata.ConversionTotals `cbor:"3,keyasint"`
-	Backlog   reporting.Backlog         `cbor:"4,keyasint"`
-	Measured  ClassTraffic              `cbor:"5,keyasint"`
+	Wave      cluster.Wave                `cbor:"1,keyasint"`
+	Converted volumemeta.ConversionTotals `cbor:"2,keyasint"`
+	Remaining volumemeta.ConversionTotals `cbor:"3,keyasint"`
+	Backlog   reporting.Backlog           `cbor:"4,keyasint"`
+	Measured  ClassTraffic                `cbor:"5,keyasint"`
 	// EndedAt is zero while the wave is active.
 	EndedAt  time.Time `cbor:"6,keyasint,omitzero"`
 	NodeLoad NodeLoad  `cbor:"7,keyasint"`

@@ -18,6 +18,7 @@ import (
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/mapclient"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/storage"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/table"
@@ -61,7 +62,7 @@ type LineageConfirmation struct {
 }
 
 // ReadLineage returns the lineage of the tablet that reader reads.
-func ReadLineage(reader tablet.Reader, epoch metadata.RestoreEpoch) (storage.Lineage, error) {
+func ReadLineage(reader tablet.Reader, epoch volumemeta.RestoreEpoch) (storage.Lineage, error) {
 	record, _, err := lineageTable.Get(reader, nil)
 	lineage := storage.Lineage{RestoreEpoch: uint32(epoch), Tokens: record.Tokens}
 	for _, key := range [][]byte{packedBytesKey, compactedBytesKey, replacedBytesKey} {
@@ -96,13 +97,13 @@ func ReadMovedRows(reader tablet.Reader) (packedBytes, compactedBytes int64, err
 
 // RecordReplacedDataShards belongs in the transaction that swaps the record of state for next, which may be nil. It omits parity:
 // a record that has lost only changes of parity still lists every data shard, from which a repair rebuilds its parity.
-func RecordReplacedDataShards(transaction *tablet.Transaction, state *metadata.VolumeState, next *metadata.Volume) {
+func RecordReplacedDataShards(transaction *tablet.Transaction, state *volumemeta.VolumeState, next *volumemeta.Volume) {
 	if next == nil {
 		return
 	}
 	var byteCount int64
 	for _, entry := range next.Shards {
-		if entry.Role.IsData() && !slices.ContainsFunc(state.Shards, func(previous metadata.Shard) bool { return previous.Number == entry.Number }) {
+		if entry.Role.IsData() && !slices.ContainsFunc(state.Shards, func(previous volumemeta.Shard) bool { return previous.Number == entry.Number }) {
 			byteCount += state.Usage.GetStoredBytes(entry.Role)
 		}
 	}
@@ -146,7 +147,7 @@ type Keeper struct {
 
 // LoadLineage precedes the other methods, and fails if the group has been superseded. If the group has lost moves,
 // it returns once the cached map has their quarantine.
-func (keeper *Keeper) LoadLineage(ctx context.Context, epoch metadata.RestoreEpoch) error {
+func (keeper *Keeper) LoadLineage(ctx context.Context, epoch volumemeta.RestoreEpoch) error {
 	lineage, err := tablet.View(ctx, keeper.leader, func(reader tablet.Reader) (storage.Lineage, error) { return ReadLineage(reader, epoch) })
 	if err != nil {
 		return err
@@ -173,7 +174,7 @@ func (keeper *Keeper) LoadLineage(ctx context.Context, epoch metadata.RestoreEpo
 
 // refreshLineage adds to lineage all that was committed before the call.
 func (keeper *Keeper) refreshLineage(ctx context.Context) error {
-	epoch := metadata.RestoreEpoch(keeper.lineage.Load().RestoreEpoch)
+	epoch := volumemeta.RestoreEpoch(keeper.lineage.Load().RestoreEpoch)
 	lineage, err := tablet.View(ctx, keeper.leader, func(reader tablet.Reader) (storage.Lineage, error) { return ReadLineage(reader, epoch) })
 	if err != nil {
 		return err

@@ -15,6 +15,7 @@ import (
 	"restripe/internal/control/reporting"
 	"restripe/internal/control/volumeindex"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/shard"
 	"restripe/internal/storage"
 	"restripe/internal/storage/shardclient"
@@ -108,7 +109,7 @@ type damageScan struct {
 	filter     reporting.DamageFilter
 	clusterMap *cluster.Map
 	// volumes holds those that the filter may select.
-	volumes                    map[shard.VolumeID]*metadata.Volume
+	volumes                    map[shard.VolumeID]*volumemeta.Volume
 	contents                   []*assessedContent
 	recordCount, unprobedCount int
 }
@@ -119,7 +120,7 @@ type assessedContent struct {
 	health redundancy.Health
 	// unprobedExtents touch an undecodable block. They are readable if their own chunks of that block are intact,
 	// which only a read can tell.
-	unprobedExtents []metadata.Extent
+	unprobedExtents []shard.Extent
 }
 
 func (content *assessedContent) describeDamage() reporting.DamagedObject {
@@ -130,9 +131,9 @@ func (content *assessedContent) describeDamage() reporting.DamagedObject {
 }
 
 func (inspector *Inspector) newDamageScan(ctx context.Context, filter reporting.DamageFilter) (*damageScan, error) {
-	scan := &damageScan{filter: filter, volumes: map[shard.VolumeID]*metadata.Volume{}}
+	scan := &damageScan{filter: filter, volumes: map[shard.VolumeID]*volumemeta.Volume{}}
 	unresponsive := newNodeSet(filter.SilentNodes...)
-	isUnresponsive := func(entry metadata.Shard) bool { return unresponsive[entry.Node] }
+	isUnresponsive := func(entry volumemeta.Shard) bool { return unresponsive[entry.Node] }
 	err := inspector.Index.VisitVolumes(ctx, filter.MapVersion, func(entry *volumeindex.Entry, environment planner.Environment) {
 		scan.clusterMap = environment.Map
 		maxTolerance := entry.State.Profile.ParityCount - 1
@@ -188,7 +189,7 @@ func (scan *damageScan) assessContent(
 		if volume == nil {
 			return nil
 		}
-		isLost, err := metadata.IsExtentLost(reader, piece.Extent)
+		isLost, err := volumemeta.IsExtentLost(reader, piece.Extent)
 		if isLost {
 			content.health = redundancy.CombineHealth(content.health, redundancy.LostRowHealth)
 		}
@@ -250,7 +251,7 @@ func (scan *damageScan) assessForeignContents(ctx context.Context, router *routi
 // probeExtent reads an extent that touches an undecodable block from the nodes that are up or excluded. If one of
 // those does not answer this leader, a failure is only cluster.Unverified, because a gateway may reach that node.
 func probeExtent(
-	ctx context.Context, client *shardclient.Client, clusterMap *cluster.Map, volume *metadata.Volume, extent metadata.Extent,
+	ctx context.Context, client *shardclient.Client, clusterMap *cluster.Map, volume *volumemeta.Volume, extent shard.Extent,
 ) redundancy.Health {
 	isSkipped := func(source storage.Location) bool { return !clusterMap.Nodes[source.Peer.ID].MayAnswerReads() }
 	data, err := client.ReadExtent(qos.WithClass(ctx, qos.ClassClient), shardclient.ExtentRequest{
@@ -269,9 +270,9 @@ func probeExtent(
 // memberProbeTimeout bounds the wait of a client's request for the read of one packed extent.
 const memberProbeTimeout = 2 * time.Second
 
-// CheckExtentLoss is the metadata.GoneExtentCheck of clusterMap. The record does not say which chunks of an undecodable block are intact, so
+// CheckExtentLoss is the metadata.UnreadableExtentCheck of clusterMap. The record does not say which chunks of an undecodable block are intact, so
 // it reads a packed extent that touches one before it reports a final loss.
-func CheckExtentLoss(client *shardclient.Client, clusterMap *cluster.Map, volume *metadata.Volume, extent metadata.Extent) (isGone, mayRecover bool) {
+func CheckExtentLoss(client *shardclient.Client, clusterMap *cluster.Map, volume *volumemeta.Volume, extent shard.Extent) (isGone, mayRecover bool) {
 	isGone, mayRecover = redundancy.IsExtentLost(clusterMap, volume, extent)
 	if isGone || !extent.IsPacked() || !volume.HasUndecodableBlock(extent) {
 		return isGone, mayRecover

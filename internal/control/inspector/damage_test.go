@@ -9,7 +9,6 @@ import (
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/redundancy"
 	"restripe/internal/control/controltest"
-	"restripe/internal/metadata"
 	"restripe/internal/rpc/rpctest"
 	"restripe/internal/shard"
 	"restripe/internal/storage/shardclient"
@@ -22,7 +21,7 @@ func TestExtentOnNodesThatOnlyTheLeaderCannotReachIsUnverified(t *testing.T) {
 	leader, closed := rpctest.StartEndpoint(t, credentials, topology.Peer{}), rpctest.StartEndpoint(t, credentials, topology.Peer{})
 	closed.Server.Close()
 	client := shardclient.New(leader.Client)
-	extent := metadata.Extent{Volume: state.ID, Length: shard.BlockSize}
+	extent := shard.Extent{Volume: state.ID, Length: shard.BlockSize}
 	for _, testCase := range []struct {
 		state    cluster.NodeState
 		reason   cluster.DownReason

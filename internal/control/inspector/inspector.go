@@ -17,7 +17,7 @@ import (
 	"restripe/internal/control/reporting"
 	"restripe/internal/control/sweeper"
 	"restripe/internal/control/volumeindex"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/storage/shardclient"
 	"restripe/internal/tablet"
 )
@@ -104,7 +104,7 @@ func (inspector *Inspector) readPublishedSummary(ctx context.Context, request re
 		if report.IsSummaryMissing {
 			return report, nil
 		}
-		report.Summary.Converted, err = metadata.GetConvertedTotals(reader, clusterMap.Wave.ID)
+		report.Summary.Converted, err = volumemeta.GetConvertedTotals(reader, clusterMap.Wave.ID)
 		return report, cmp.Or(err, inspector.Compactor.ReadSummary(reader, &report.Summary.Packing))
 	})
 }
@@ -127,7 +127,7 @@ func (inspector *Inspector) GetSummary(ctx context.Context, request reporting.Su
 		summary.Collection.VolumeCount++
 	}
 	readTotals := func(reader tablet.Reader) (err error) {
-		summary.Converted, err = metadata.GetConvertedTotals(reader, clusterMap.Wave.ID)
+		summary.Converted, err = volumemeta.GetConvertedTotals(reader, clusterMap.Wave.ID)
 		return cmp.Or(err, inspector.Compactor.ReadSummary(reader, &summary.Packing))
 	}
 	err = inspector.Index.UseView(ctx, readTotals, func(view *volumeindex.View) {

@@ -10,7 +10,7 @@ import (
 	"restripe/internal/control/planner"
 	"restripe/internal/control/reporting"
 	"restripe/internal/control/volumeindex"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 )
 
 // subtractFreeBytes changes preview, which must be a result of cluster.Map.PreviewNodes.
@@ -22,7 +22,7 @@ func subtractFreeBytes(preview *cluster.Map, id topology.NodeID, byteCount int64
 }
 
 // planDrain subtracts the copies of the returned step from the free space in draining, so that later volumes cannot use it again.
-func planDrain(preview *reporting.Preview, state metadata.VolumeState, draining planner.Environment) planner.Step {
+func planDrain(preview *reporting.Preview, state volumemeta.VolumeState, draining planner.Environment) planner.Step {
 	step := planner.PlanDrain(state, draining)
 	// The nodes have already subtracted the leases of a move in progress.
 	if step.Action == planner.Begin && !state.Operation.IsMove() {
@@ -48,7 +48,7 @@ func (inspector *Inspector) PreviewNodes(ctx context.Context, request reporting.
 	selected, stopped := newNodeSet(request.Nodes...), newNodeSet(slices.Concat(request.Nodes, request.AlsoStopped)...)
 	var entries []*volumeindex.Entry
 	err := inspector.Index.VisitVolumes(ctx, request.MapVersion, func(entry *volumeindex.Entry, _ planner.Environment) {
-		if entry.State.ContainsShard(func(listed metadata.Shard) bool { return selected[listed.Node] }) {
+		if entry.State.ContainsShard(func(listed volumemeta.Shard) bool { return selected[listed.Node] }) {
 			entries = append(entries, new(*entry))
 		}
 	})
@@ -68,7 +68,7 @@ func (inspector *Inspector) PreviewNodes(ctx context.Context, request reporting.
 		if request.IsDrain {
 			step = planDrain(preview, entry.State, draining)
 		} else {
-			hasOtherLoss := slices.ContainsFunc(entry.State.Shards, func(listed metadata.Shard) bool {
+			hasOtherLoss := slices.ContainsFunc(entry.State.Shards, func(listed volumemeta.Shard) bool {
 				return !selected[listed.Node] && (stopped[listed.Node] || !clusterMap.IsShardHealthy(listed))
 			})
 			tolerance := planner.GetToleranceWithout(clusterMap, entry.State, func(id topology.NodeID) bool { return stopped[id] })

@@ -11,6 +11,8 @@ import (
 
 	"restripe/internal/base/topology"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/bucketmeta"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/shard"
 )
 
@@ -27,7 +29,7 @@ func newVolume(id shard.VolumeID, byteCount int64) Volume {
 	const blockRowSize = 12 * shard.BlockSize
 	volume := Volume{CapacityBlocks: settings.VolumeSize / blockRowSize, IsClosed: true}
 	volume.ID, volume.CreatedAt = id, now.Add(-settings.PackDelay)
-	volume.Usage = metadata.Usage{LogicalBytes: byteCount, BlocksByUsedSlots: map[int]int64{12: (byteCount + blockRowSize - 1) / blockRowSize}}
+	volume.Usage = volumemeta.Usage{LogicalBytes: byteCount, BlocksByUsedSlots: map[int]int64{12: (byteCount + blockRowSize - 1) / blockRowSize}}
 	return volume
 }
 
@@ -59,8 +61,8 @@ func TestBusyVolumesAreNotCompacted(t *testing.T) {
 	for name, change := range map[string]func(*Volume){
 		"open":       func(volume *Volume) { volume.IsClosed = false },
 		"young":      func(volume *Volume) { volume.CreatedAt = volume.CreatedAt.Add(time.Second) },
-		"operation":  func(volume *Volume) { volume.Operation = &metadata.Operation{} },
-		"suspended":  func(volume *Volume) { volume.Suspended = &metadata.Operation{} },
+		"operation":  func(volume *Volume) { volume.Operation = &volumemeta.Operation{} },
+		"suspended":  func(volume *Volume) { volume.Suspended = &volumemeta.Operation{} },
 		"in a wave":  func(volume *Volume) { volume.AwaitsConversion = true },
 		"unreadable": func(volume *Volume) { volume.IsUnreadable = true },
 		"lost rows":  func(volume *Volume) { volume.HasLostRows = true },
@@ -107,14 +109,14 @@ func TestSurplusIsTheEmptiestOpenVolumesOfEachKind(t *testing.T) {
 	for index := range volumes {
 		volumes[index].IsClosed = false
 	}
-	volumes[4].Kind, volumes[5].Kind = metadata.StagingVolume, metadata.PackedVolume
+	volumes[4].Kind, volumes[5].Kind = volumemeta.StagingVolume, volumemeta.PackedVolume
 	volumes[5].Allocation.ExhaustedAt, volumes[6].Allocation.ExhaustedAt = now, now
 	volumes[7].CreatedAt = now
 	require.Equal(t, []shard.VolumeID{1, 3, 5}, policy.SelectSurplus(volumes, newKeptCount(2), 1))
 }
 
-func newKeptCount(count int) func(metadata.VolumeKind) int {
-	return func(metadata.VolumeKind) int { return count }
+func newKeptCount(count int) func(volumemeta.VolumeKind) int {
+	return func(volumemeta.VolumeKind) int { return count }
 }
 
 // Each pass reaches its deadline long before it has filled the volumes over which it spreads its moves.
@@ -132,7 +134,7 @@ func TestCompactionOfLargeBacklogCopiesMostBytesOnce(t *testing.T) {
 			return open[int(copiedBytes/gibibyte)%len(open)].ID
 		}
 		created := newVolume(shard.VolumeID(len(volumes)), 0)
-		created.Kind, created.IsClosed = metadata.PackedVolume, false
+		created.Kind, created.IsClosed = volumemeta.PackedVolume, false
 		volumes = append(volumes, created)
 		return created.ID
 	}
@@ -157,7 +159,7 @@ func TestCompactionOfLargeBacklogCopiesMostBytesOnce(t *testing.T) {
 
 func TestSmallRowsWaitForTheDelayAndThenForAFullRow(t *testing.T) {
 	for age, expectedCounts := range map[time.Duration][2]int{9 * time.Minute: {0, 0}, 10 * time.Minute: {1, 0}, time.Hour: {1, 1}} {
-		members := slices.Repeat([]metadata.Member{{IsUnpacked: true, RegisteredAt: now.Add(-age), Extent: shard.Extent{Length: 1 << 20}}}, 13)
+		members := slices.Repeat([]volumemeta.Member{{IsUnpacked: true, RegisteredAt: now.Add(-age), Extent: shard.Extent{Length: 1 << 20}}}, 13)
 		packer := NewPacker(settings)
 		fullRows := packer.AddMembers(policy.SelectUnpacked(members))
 		require.Equal(t, expectedCounts, [2]int{len(fullRows), len(packer.Finish())}, "full and partial rows at age %s", age)
@@ -167,8 +169,8 @@ func TestSmallRowsWaitForTheDelayAndThenForAFullRow(t *testing.T) {
 }
 
 func TestDeletedBytesAreRewrittenWithinThirtyDays(t *testing.T) {
-	require.False(t, policy.IsOverdue(metadata.RewritableRow{Since: now.AddDate(0, 0, -27)}))
-	require.True(t, policy.IsOverdue(metadata.RewritableRow{Since: now.AddDate(0, 0, -29)}))
+	require.False(t, policy.IsOverdue(volumemeta.RewritableRow{Since: now.AddDate(0, 0, -27)}))
+	require.True(t, policy.IsOverdue(volumemeta.RewritableRow{Since: now.AddDate(0, 0, -29)}))
 }
 
 func TestPackerPutsEachMemberInOneValidRow(t *testing.T) {
@@ -178,7 +180,7 @@ func TestPackerPutsEachMemberInOneValidRow(t *testing.T) {
 		var rows []Row
 		var expectedKeys, actualKeys []string
 		for index := range 3000 {
-			member := metadata.Member{Key: fmt.Append(nil, index), Bucket: metadata.BucketID{byte(random.IntN(bucketCount))}}
+			member := volumemeta.Member{Key: fmt.Append(nil, index), Bucket: bucketmeta.BucketID{byte(random.IntN(bucketCount))}}
 			member.Extent.Length = 1 + random.Int64N(maxLength)
 			expectedKeys = append(expectedKeys, string(member.Key))
 			rows = append(rows, packer.AddMembers([]Candidate{{Member: member, IsUrgent: true}})...)

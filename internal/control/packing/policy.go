@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 )
 
 const (
@@ -51,12 +52,12 @@ func GetPassInterval(settings metadata.Settings) time.Duration {
 func (policy Policy) IsDue(writtenAt time.Time) bool { return !writtenAt.After(policy.dueAt) }
 
 // IsOverdue reports whether a row of the DirtyRow queue must be rewritten now.
-func (policy Policy) IsOverdue(row metadata.RewritableRow) bool {
+func (policy Policy) IsOverdue(row volumemeta.RewritableRow) bool {
 	return !row.Since.After(policy.dirtyAt)
 }
 
 // SelectUnpacked returns the members of a volume that are to be packed.
-func (policy Policy) SelectUnpacked(members []metadata.Member) (selected []Candidate) {
+func (policy Policy) SelectUnpacked(members []volumemeta.Member) (selected []Candidate) {
 	for _, member := range members {
 		if member.IsUnpacked && policy.IsDue(member.RegisteredAt) {
 			selected = append(selected, Candidate{Member: member, IsUrgent: !member.RegisteredAt.After(policy.urgentAt), FreesSpace: true})
@@ -66,7 +67,7 @@ func (policy Policy) SelectUnpacked(members []metadata.Member) (selected []Candi
 }
 
 // SelectCompacted returns the members of a sparse volume that SelectUnpacked does not cover.
-func SelectCompacted(members []metadata.Member) (selected []Candidate) {
+func SelectCompacted(members []volumemeta.Member) (selected []Candidate) {
 	for _, member := range members {
 		if !member.IsUnpacked {
 			selected = append(selected, Candidate{Member: member, IsUrgent: true})
@@ -76,7 +77,7 @@ func SelectCompacted(members []metadata.Member) (selected []Candidate) {
 }
 
 // AreSparseRowsUrgent reports whether the rewrite of rows frees more than the partial row costs that it may have to copy too.
-func (policy Policy) AreSparseRowsUrgent(rows []metadata.RewritableRow) bool {
+func (policy Policy) AreSparseRowsUrgent(rows []volumemeta.RewritableRow) bool {
 	var deadBytes int64
 	for _, row := range rows {
 		deadBytes += row.TotalBytes - row.LiveBytes
@@ -85,6 +86,6 @@ func (policy Policy) AreSparseRowsUrgent(rows []metadata.RewritableRow) bool {
 }
 
 // MustMergePartialRows reports whether rows, the PartialRow queue, are rewritten although nothing else is to be moved.
-func (policy Policy) MustMergePartialRows(rows []metadata.RewritableRow) bool {
+func (policy Policy) MustMergePartialRows(rows []volumemeta.RewritableRow) bool {
 	return len(rows) >= 2 && policy.IsDue(rows[1].Since)
 }

@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/bucketmeta"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/shard"
 )
 
@@ -18,7 +20,7 @@ const (
 
 // Candidate is a member that has been selected.
 type Candidate struct {
-	metadata.Member
+	volumemeta.Member
 	// IsUrgent members are moved even if they do not fill a row.
 	IsUrgent bool
 	// FreesSpace is true if a copy in the same profile takes less space than the original, which has padding, replicas or dead bytes.
@@ -34,12 +36,12 @@ func (member Candidate) IsSmall(settings metadata.Settings) bool {
 }
 
 // GetOverhead returns the stored bytes that the move of the member out of source frees, per byte of the member.
-func (member Candidate) GetOverhead(source *metadata.Volume) float64 {
+func (member Candidate) GetOverhead(source *volumemeta.Volume) float64 {
 	if !member.IsUnpacked {
 		return source.Profile.GetOverhead() * (1 + member.DeadRatio)
 	}
 	shape := member.Extent.GetShape(source.Code.DataSlots)
-	row := metadata.Usage{BlocksByUsedSlots: map[int]int64{shape.UsedSlots: shape.ChunkBlocks}}
+	row := volumemeta.Usage{BlocksByUsedSlots: map[int]int64{shape.UsedSlots: shape.ChunkBlocks}}
 	return float64(row.GetStoredBytes(source.Code.ListRoles(source.Profile)...)) / float64(max(1, member.Extent.Length))
 }
 
@@ -72,13 +74,13 @@ func (row *Row) addMember(member Candidate) {
 type Packer struct {
 	settings metadata.Settings
 	// No row in pending, and not mixed either, is full.
-	pending map[metadata.BucketID]Row
+	pending map[bucketmeta.BucketID]Row
 	mixed   Row
 }
 
 // NewPacker returns a packer without members.
 func NewPacker(settings metadata.Settings) *Packer {
-	return &Packer{settings: settings, pending: map[metadata.BucketID]Row{}}
+	return &Packer{settings: settings, pending: map[bucketmeta.BucketID]Row{}}
 }
 
 func (packer *Packer) isFull(row Row) bool {
@@ -109,7 +111,7 @@ func (packer *Packer) AddMembers(members []Candidate) (full []Row) {
 
 // MergeBuckets returns the rows that the remaining members of all buckets fill.
 func (packer *Packer) MergeBuckets() (full []Row) {
-	compareBuckets := func(a, b metadata.BucketID) int { return bytes.Compare(a[:], b[:]) }
+	compareBuckets := func(a, b bucketmeta.BucketID) int { return bytes.Compare(a[:], b[:]) }
 	for _, bucket := range slices.SortedFunc(maps.Keys(packer.pending), compareBuckets) {
 		for _, member := range packer.pending[bucket].Members {
 			packer.mixed.addMember(member)

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/shard"
 )
 
@@ -13,7 +13,7 @@ const maxNegligibleBytes = 256 << 20
 
 // Volume is what the choice of work depends on.
 type Volume struct {
-	metadata.VolumeState
+	volumemeta.VolumeState
 	// CapacityBlocks is positive, also if the record lacks it.
 	CapacityBlocks int64
 	// IsClosed is true if the volume is sealed, or takes no reservations and is about to be.
@@ -25,7 +25,7 @@ type Volume struct {
 }
 
 // HasOperation reports whether shards are being built, which would be wasted on rows that move away.
-func HasOperation(volume *metadata.Volume) bool {
+func HasOperation(volume *volumemeta.Volume) bool {
 	return volume.Operation != nil || volume.Suspended != nil
 }
 
@@ -68,7 +68,7 @@ func (policy Policy) PlanPass(volumes []Volume) (plan Plan) {
 	var mergedBytes int64
 	for index := range volumes {
 		volume := &volumes[index]
-		if volume.Kind == metadata.PackedVolume && !volume.IsClosed {
+		if volume.Kind == volumemeta.PackedVolume && !volume.IsClosed {
 			mergedBytes += volume.GetSettledBytes()
 		}
 		if !volume.IsMovable() || !policy.IsDue(volume.CreatedAt) {
@@ -111,14 +111,14 @@ func (policy Policy) PlanPass(volumes []Volume) (plan Plan) {
 // backlogTarget is the GetOpenTarget of the moves that remain. So many packed volumes stay open too, because they would
 // otherwise be sealed while they are sparse, and be compacted again ahead of that backlog.
 func (policy Policy) SelectSurplus(
-	volumes []Volume, getKeptCount func(metadata.VolumeKind) int, backlogTarget int,
+	volumes []Volume, getKeptCount func(volumemeta.VolumeKind) int, backlogTarget int,
 ) (surplus []shard.VolumeID) {
-	writable := map[metadata.VolumeKind][]*Volume{}
+	writable := map[volumemeta.VolumeKind][]*Volume{}
 	for index := range volumes {
 		volume := &volumes[index]
 		switch isExhausted := !volume.Allocation.ExhaustedAt.IsZero(); {
 		case volume.IsClosed:
-		case isExhausted && volume.Kind == metadata.PackedVolume:
+		case isExhausted && volume.Kind == volumemeta.PackedVolume:
 			surplus = append(surplus, volume.ID)
 		case !isExhausted && policy.IsDue(volume.CreatedAt):
 			writable[volume.Kind] = append(writable[volume.Kind], volume)
@@ -126,7 +126,7 @@ func (policy Policy) SelectSurplus(
 	}
 	for kind, group := range writable {
 		keptCount := getKeptCount(kind)
-		if kind == metadata.PackedVolume {
+		if kind == volumemeta.PackedVolume {
 			keptCount = max(keptCount, backlogTarget)
 		}
 		slices.SortFunc(group, func(a, b *Volume) int {

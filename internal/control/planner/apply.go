@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 )
 
 // Finding is what a step learned about one shard.
@@ -21,31 +21,31 @@ const (
 // Findings holds the finding of each shard number.
 type Findings map[uint32]Finding
 
-func (findings Findings) confirmsAll(shards []metadata.Shard) bool {
-	return !slices.ContainsFunc(shards, func(entry metadata.Shard) bool { return findings[entry.Number] != Confirmed })
+func (findings Findings) confirmsAll(shards []volumemeta.Shard) bool {
+	return !slices.ContainsFunc(shards, func(entry volumemeta.Shard) bool { return findings[entry.Number] != Confirmed })
 }
 
 // applyDamage returns a copy of volume in which the damage among findings is recorded.
-func applyDamage(volume *metadata.Volume, findings Findings) *metadata.Volume {
+func applyDamage(volume *volumemeta.Volume, findings Findings) *volumemeta.Volume {
 	next := volume.CloneVolume()
 	for number, finding := range findings {
 		switch finding {
 		case FoundIncomplete:
-			next.MarkDamage(number, metadata.Incomplete)
+			next.MarkDamage(number, volumemeta.Incomplete)
 		case FoundInconsistent:
-			next.MarkDamage(number, metadata.Inconsistent)
+			next.MarkDamage(number, volumemeta.Inconsistent)
 		}
 	}
 	return &next
 }
 
 // commitOperation installs the new layout. No shard leaves the record: the replaced ones are retiring.
-func commitOperation(volume *metadata.Volume) *metadata.Volume {
+func commitOperation(volume *volumemeta.Volume) *volumemeta.Volume {
 	next := volume.CloneVolume()
 	operation := next.Operation
 	for _, entry := range volume.ListBuildTargets() {
-		if entry.Replacement == metadata.UnbuiltReplacement {
-			next.UpdateShard(entry.Number, func(built *metadata.Shard) { built.Replacement = metadata.BuiltReplacement })
+		if entry.Replacement == volumemeta.UnbuiltReplacement {
+			next.UpdateShard(entry.Number, func(built *volumemeta.Shard) { built.Replacement = volumemeta.BuiltReplacement })
 		}
 	}
 	for index := range operation.Pending {
@@ -53,7 +53,7 @@ func commitOperation(volume *metadata.Volume) *metadata.Volume {
 	}
 	next.Shards, next.Retiring, next.Operation = nil, nil, nil
 	roles := volume.Code.ListRoles(operation.Profile)
-	kept := filterShards(volume.ListCommittedShards(), func(entry metadata.Shard) bool { return slices.Contains(operation.Kept, entry.Number) })
+	kept := filterShards(volume.ListCommittedShards(), func(entry volumemeta.Shard) bool { return slices.Contains(operation.Kept, entry.Number) })
 	for _, entry := range slices.Concat(operation.Pending, volume.ListCommittedShards()) {
 		// The layout has no vacant role for the pending shards of beginParityMove and decideStripeParity.
 		if slices.Contains(kept, entry) || slices.Contains(operation.Pending, entry) && slices.Contains(roles, entry.Role) && !containsRole(kept, entry) {
@@ -63,8 +63,8 @@ func commitOperation(volume *metadata.Volume) *metadata.Volume {
 		}
 	}
 	next.SortShards()
-	hasMissedScrub := slices.ContainsFunc(volume.Operation.Pending, func(entry metadata.Shard) bool { return entry.HasMissedScrub })
-	reinstatesUnscrubbed := slices.ContainsFunc(next.Shards, func(entry metadata.Shard) bool { return entry.HasMissedScrub })
+	hasMissedScrub := slices.ContainsFunc(volume.Operation.Pending, func(entry volumemeta.Shard) bool { return entry.HasMissedScrub })
+	reinstatesUnscrubbed := slices.ContainsFunc(next.Shards, func(entry volumemeta.Shard) bool { return entry.HasMissedScrub })
 	for index := range next.Shards {
 		next.Shards[index].HasMissedScrub = false
 	}
@@ -90,15 +90,15 @@ func commitOperation(volume *metadata.Volume) *metadata.Volume {
 }
 
 // replacesCopyWithOriginal reports whether the operation reinstates a retiring shard whose role a current one has.
-func replacesCopyWithOriginal(volume *metadata.Volume) bool {
-	return slices.ContainsFunc(volume.Retiring, func(original metadata.Shard) bool {
+func replacesCopyWithOriginal(volume *volumemeta.Volume) bool {
+	return slices.ContainsFunc(volume.Retiring, func(original volumemeta.Shard) bool {
 		return slices.Contains(volume.Operation.Kept, original.Number) &&
-			slices.ContainsFunc(volume.Shards, func(current metadata.Shard) bool { return current.Role == original.Role })
+			slices.ContainsFunc(volume.Shards, func(current volumemeta.Shard) bool { return current.Role == original.Role })
 	})
 }
 
 // ApplyBuild records the damage that a build met, and its progress.
-func ApplyBuild(volume *metadata.Volume, findings Findings, progress metadata.BuildProgress) *metadata.Volume {
+func ApplyBuild(volume *volumemeta.Volume, findings Findings, progress volumemeta.BuildProgress) *volumemeta.Volume {
 	next := applyDamage(volume, findings)
 	next.Operation.AddProgress(progress)
 	next.SetUndecodableBlocks(volume.UndecodableBlocks.AddRanges(progress.UndecodableBlocks))
@@ -107,11 +107,11 @@ func ApplyBuild(volume *metadata.Volume, findings Findings, progress metadata.Bu
 
 // ApplyAudit records an audit. environment is the one in which the step was decided, so a node that has
 // restarted since is audited again.
-func ApplyAudit(volume *metadata.Volume, environment Environment, findings Findings) *metadata.Volume {
+func ApplyAudit(volume *volumemeta.Volume, environment Environment, findings Findings) *volumemeta.Volume {
 	next := applyDamage(volume, findings)
 	for number, finding := range findings {
 		if finding == Confirmed {
-			next.UpdateShard(number, func(entry *metadata.Shard) {
+			next.UpdateShard(number, func(entry *volumemeta.Shard) {
 				entry.AuditedEpoch, entry.IsTrimmed = environment.Map.Nodes[entry.Node].Epoch, !environment.IsQuarantined(volume, *entry)
 			})
 		}
@@ -121,7 +121,7 @@ func ApplyAudit(volume *metadata.Volume, environment Environment, findings Findi
 
 // ApplyRetire drops the retiring shards, except the displaced ones, if every current shard has just confirmed that it holds every live
 // row, and its samples are intact. Their files may be deleted once the returned record is committed.
-func ApplyRetire(volume *metadata.Volume, environment Environment, findings Findings) *metadata.Volume {
+func ApplyRetire(volume *volumemeta.Volume, environment Environment, findings Findings) *volumemeta.Volume {
 	next := ApplyAudit(volume, environment, findings)
 	if findings.confirmsAll(volume.Shards) {
 		next.Retiring, next.RetiringProfile = listDisplacedShards(next, environment.Map), nil
@@ -130,7 +130,7 @@ func ApplyRetire(volume *metadata.Volume, environment Environment, findings Find
 }
 
 // ApplyRetireLeaving is ApplyRetire for a volume whose old parity must stay.
-func ApplyRetireLeaving(state metadata.VolumeState, environment Environment, findings Findings) *metadata.Volume {
+func ApplyRetireLeaving(state volumemeta.VolumeState, environment Environment, findings Findings) *volumemeta.Volume {
 	d, next := &decision{Environment: environment, VolumeState: state}, ApplyAudit(&state.Volume, environment, findings)
 	if findings.confirmsAll(d.listStayingShards()) {
 		d.Volume = *next
@@ -143,22 +143,22 @@ func ApplyRetireLeaving(state metadata.VolumeState, environment Environment, fin
 
 // ApplyPunch leaves the shards that missed a punch to their next audit or trim, and also the pending ones, to which a job of an
 // earlier leader may still write the freed rows.
-func ApplyPunch(volume *metadata.Volume, findings Findings) *metadata.Volume {
+func ApplyPunch(volume *volumemeta.Volume, findings Findings) *volumemeta.Volume {
 	next, committed := volume.CloneVolume(), volume.ListCommittedShards()
 	for _, entry := range volume.ListAllShards() {
 		if findings[entry.Number] != Confirmed || !slices.Contains(committed, entry) {
 			hasAllPunches := findings[entry.Number] == Confirmed && (entry.IsTrimmed || entry.HasAllPunches)
-			next.UpdateShard(entry.Number, func(missed *metadata.Shard) { missed.IsTrimmed, missed.HasAllPunches = false, hasAllPunches })
+			next.UpdateShard(entry.Number, func(missed *volumemeta.Shard) { missed.IsTrimmed, missed.HasAllPunches = false, hasAllPunches })
 		}
 	}
 	return &next
 }
 
 // ApplyTrim changes neither IsTrimmed nor AuditedEpoch, because the shards have not been checked for missing blocks.
-func ApplyTrim(volume *metadata.Volume, environment Environment, findings Findings) *metadata.Volume {
+func ApplyTrim(volume *volumemeta.Volume, environment Environment, findings Findings) *volumemeta.Volume {
 	next := applyDamage(volume, findings)
 	for number, finding := range findings {
-		next.UpdateShard(number, func(entry *metadata.Shard) {
+		next.UpdateShard(number, func(entry *volumemeta.Shard) {
 			entry.HasAllPunches = finding == Confirmed
 			if entry.HasAllPunches {
 				entry.TrimmedEpoch = environment.Map.Nodes[entry.Node].Epoch
@@ -170,16 +170,16 @@ func ApplyTrim(volume *metadata.Volume, environment Environment, findings Findin
 
 // GetScrubProgress returns where the next Scrub step starts. A new request, of a scrub or of a verified
 // conversion, restarts a scrub in progress.
-func GetScrubProgress(volume *metadata.Volume, environment Environment) metadata.ScrubProgress {
+func GetScrubProgress(volume *volumemeta.Volume, environment Environment) volumemeta.ScrubProgress {
 	clusterMap, progress := environment.Map, volume.Scrub
 	if progress != nil && progress.Started.Epoch >= clusterMap.ScrubEpoch && progress.Started.WaveID >= clusterMap.GetVerificationWaveID(volume) {
 		return *progress
 	}
-	return metadata.ScrubProgress{Started: metadata.ScrubMark{Time: environment.Now, Epoch: clusterMap.ScrubEpoch, WaveID: clusterMap.Wave.ID}}
+	return volumemeta.ScrubProgress{Started: volumemeta.ScrubMark{Time: environment.Now, Epoch: clusterMap.ScrubEpoch, WaveID: clusterMap.Wave.ID}}
 }
 
 // ApplyScrub moves past batch only if it was clean, so a damaged batch is verified again after its repair.
-func ApplyScrub(volume *metadata.Volume, environment Environment, findings Findings, batch metadata.RowBatch) *metadata.Volume {
+func ApplyScrub(volume *volumemeta.Volume, environment Environment, findings Findings, batch volumemeta.RowBatch) *volumemeta.Volume {
 	next := applyDamage(volume, findings)
 	scrubbed := filterShards(volume.Shards, environment.Map.IsShardHealthy)
 	if !findings.confirmsAll(scrubbed) {
@@ -190,7 +190,7 @@ func ApplyScrub(volume *metadata.Volume, environment Environment, findings Findi
 	for index := range next.Retiring {
 		next.Retiring[index].HasMissedScrub = true
 	}
-	for _, operation := range []*metadata.Operation{next.Operation, next.Suspended} {
+	for _, operation := range []*volumemeta.Operation{next.Operation, next.Suspended} {
 		if operation != nil {
 			for index := range operation.Pending {
 				operation.Pending[index].HasMissedScrub = true
@@ -205,24 +205,24 @@ func ApplyScrub(volume *metadata.Volume, environment Environment, findings Findi
 		}
 		started.IsPartial, started.ShardNumbers = true, numbers
 	}
-	if next.Scrub = (&metadata.ScrubProgress{Started: started, NextBlock: batch.EndBlock}); batch.IsLast {
+	if next.Scrub = (&volumemeta.ScrubProgress{Started: started, NextBlock: batch.EndBlock}); batch.IsLast {
 		next.Verified, next.Scrub, next.HasUnscrubbedDamage = started, nil, started.IsPartial
 	}
 	return next
 }
 
 // ListDroppedShards returns the shards that volume lists and next, which may be nil, does not.
-func ListDroppedShards(volume, next *metadata.Volume) []metadata.Shard {
-	return filterShards(volume.ListAllShards(), func(entry metadata.Shard) bool { return next == nil || !next.HasShard(entry.Number) })
+func ListDroppedShards(volume, next *volumemeta.Volume) []volumemeta.Shard {
+	return filterShards(volume.ListAllShards(), func(entry volumemeta.Shard) bool { return next == nil || !next.HasShard(entry.Number) })
 }
 
 // CountDamagedShards accepts nil, which is the record of a deleted volume.
-func CountDamagedShards(volume *metadata.Volume) (damagedCount int) {
+func CountDamagedShards(volume *volumemeta.Volume) (damagedCount int) {
 	if volume == nil {
 		return 0
 	}
 	for _, entry := range volume.ListAllShards() {
-		if entry.Damage != metadata.Intact {
+		if entry.Damage != volumemeta.Intact {
 			damagedCount++
 		}
 	}

@@ -9,7 +9,7 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/control/planner"
 	"restripe/internal/erasure"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 )
 
 // The checker reads the disks and has its own field arithmetic. It trusts neither the planner nor the
@@ -32,7 +32,7 @@ var powersOfTwo = func() (powers [4 * dataSlotCount]byte) {
 }()
 
 // isDecodable reports whether the chunks outside lostNodes determine all usedSlots data chunks.
-func isDecodable(chunks []metadata.Shard, usedSlots int, lostNodes []topology.NodeID) bool {
+func isDecodable(chunks []volumemeta.Shard, usedSlots int, lostNodes []topology.NodeID) bool {
 	var isPresent [dataSlotCount]bool
 	equations := make([][dataSlotCount]byte, 0, 16)
 	for _, chunk := range chunks {
@@ -67,7 +67,7 @@ func isDecodable(chunks []metadata.Shard, usedSlots int, lostNodes []topology.No
 }
 
 // survivesLosses tries every way to add lossCount of candidates to lostNodes.
-func survivesLosses(chunks []metadata.Shard, usedSlots, lossCount int, candidates, lostNodes []topology.NodeID) bool {
+func survivesLosses(chunks []volumemeta.Shard, usedSlots, lossCount int, candidates, lostNodes []topology.NodeID) bool {
 	if lossCount <= 0 {
 		return isDecodable(chunks, usedSlots, lostNodes)
 	}
@@ -80,8 +80,8 @@ func survivesLosses(chunks []metadata.Shard, usedSlots, lossCount int, candidate
 }
 
 // listReadableChunks returns the committed shards from which row can be read now.
-func (m *model) listReadableChunks(row int) []metadata.Shard {
-	return slices.DeleteFunc(m.record.ListCommittedShards(), func(entry metadata.Shard) bool {
+func (m *model) listReadableChunks(row int) []volumemeta.Shard {
+	return slices.DeleteFunc(m.record.ListCommittedShards(), func(entry volumemeta.Shard) bool {
 		node := m.getNode(entry.Node)
 		return !node.isUp || node.files[entry.Number].getValidRows()&(1<<row) == 0
 	})
@@ -95,7 +95,7 @@ func (m *model) checkRows() {
 		return
 	}
 	for _, role := range m.record.Code.ListRoles(m.record.Profile) {
-		index := slices.IndexFunc(m.record.Shards, func(entry metadata.Shard) bool { return entry.Role == role })
+		index := slices.IndexFunc(m.record.Shards, func(entry volumemeta.Shard) bool { return entry.Role == role })
 		if index < 0 {
 			m.t.Fatalf("incomplete code: profile %s has no shard %s", m.record.Profile, role)
 		}
@@ -115,7 +115,7 @@ func (m *model) checkRows() {
 // checkRetirement runs after each swap. If the swap dropped a committed shard, each live row must survive
 // the loss of ParityCount nodes, less one for each node with a fault that the worker could not know of.
 func (w *worker) checkRetirement() {
-	if !slices.ContainsFunc(w.state.ListCommittedShards(), func(entry metadata.Shard) bool { return !w.record.HasShard(entry.Number) }) {
+	if !slices.ContainsFunc(w.state.ListCommittedShards(), func(entry volumemeta.Shard) bool { return !w.record.HasShard(entry.Number) }) {
 		return
 	}
 	nodes, excusedNodes := map[topology.NodeID]bool{}, map[topology.NodeID]bool{}
@@ -135,10 +135,10 @@ func (w *worker) checkRetirement() {
 // hasUndetectableFault is true for a fault after the worker's I/O, and for corruption that nothing has
 // reported. A merge must have scrubbed within scrubInterval, so older corruption does not excuse it. Nor does
 // corruption that a conversion must find.
-func (w *worker) hasUndetectableFault(entry metadata.Shard) bool {
+func (w *worker) hasUndetectableFault(entry volumemeta.Shard) bool {
 	node, previous := w.getNode(entry.Node), w.state.RetiringProfile
 	isMerge := previous != nil && previous.DataCount < w.record.Profile.DataCount
-	isLatent := entry.Damage == metadata.Intact && node.files[entry.Number].corruptRows&w.liveRows != 0 && !w.mustFindCorruption(entry)
+	isLatent := entry.Damage == volumemeta.Intact && node.files[entry.Number].corruptRows&w.liveRows != 0 && !w.mustFindCorruption(entry)
 	return !node.faultTime.Before(w.ioTime) || isLatent && (!isMerge || w.environment.Now.Sub(w.corruptionTimes[entry.Number]) <= scrubInterval)
 }
 

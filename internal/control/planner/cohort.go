@@ -6,7 +6,7 @@ import (
 	"restripe/internal/base/qos"
 	"restripe/internal/cluster"
 	"restripe/internal/erasure"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/placement"
 )
 
@@ -14,7 +14,7 @@ import (
 // is the one with the most slots.
 
 // GetPrimaryCohort also reports whether the volume is shared.
-func GetPrimaryCohort(clusterMap *cluster.Map, volume *metadata.Volume) (cohort string, isShared bool) {
+func GetPrimaryCohort(clusterMap *cluster.Map, volume *volumemeta.Volume) (cohort string, isShared bool) {
 	slots := clusterMap.ListSlots(volume)
 	cohort, _ = placement.GetMostCommonCohort(slots)
 	return cohort, placement.SpansCohorts(slots)
@@ -100,10 +100,10 @@ func (d *decision) resolveSharedDrain(shared []placement.Node) (slots []placemen
 }
 
 // entersStricterCohort reports whether next is below the policy of a cohort in which the volume has had no slot.
-func (d *decision) entersStricterCohort(next *metadata.Volume) bool {
-	return slices.ContainsFunc(next.Shards, func(entry metadata.Shard) bool {
+func (d *decision) entersStricterCohort(next *volumemeta.Volume) bool {
+	return slices.ContainsFunc(next.Shards, func(entry volumemeta.Shard) bool {
 		cohort := d.Map.Nodes[entry.Node].Cohort
 		return cluster.CombineProfiles(next.Profile, d.Map.GetPolicy(cohort).Profile) != next.Profile &&
-			!slices.ContainsFunc(d.Shards, func(current metadata.Shard) bool { return d.Map.Nodes[current.Node].Cohort == cohort })
+			!slices.ContainsFunc(d.Shards, func(current volumemeta.Shard) bool { return d.Map.Nodes[current.Node].Cohort == cohort })
 	})
 }

@@ -10,7 +10,7 @@ import (
 	"restripe/internal/cluster"
 	"restripe/internal/control/planner"
 	"restripe/internal/erasure"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/shard"
 )
 
@@ -56,11 +56,11 @@ func (w *worker) sampleShards(findings planner.Findings) {
 // scrubbed since the last discovery of damage, and within a verified wave.
 func (w *worker) checkScrubCoverage() {
 	for row := range w.scrubbedRows.iterateRows() {
-		w.rowScrubs[row] = metadata.ScrubMark{Time: w.ioTime, WaveID: w.environment.Map.Wave.ID}
+		w.rowScrubs[row] = volumemeta.ScrubMark{Time: w.ioTime, WaveID: w.environment.Map.Wave.ID}
 	}
-	isNewlyDamaged := func(entry metadata.Shard) bool {
-		return entry.Damage != metadata.Intact && w.state.ContainsShard(func(earlier metadata.Shard) bool {
-			return earlier.Number == entry.Number && earlier.Damage == metadata.Intact
+	isNewlyDamaged := func(entry volumemeta.Shard) bool {
+		return entry.Damage != volumemeta.Intact && w.state.ContainsShard(func(earlier volumemeta.Shard) bool {
+			return earlier.Number == entry.Number && earlier.Damage == volumemeta.Intact
 		})
 	}
 	if w.step.Action != planner.Scrub && w.record.ContainsShard(isNewlyDamaged) {
@@ -84,7 +84,7 @@ func (w *worker) getVerificationWaveID() uint64 {
 
 // mustFindCorruption states what the retirement of a conversion guarantees. It finds corruption of a shard's first live
 // row, and all that precedes either the discovery of other damage or a verified wave.
-func (w *worker) mustFindCorruption(entry metadata.Shard) bool {
+func (w *worker) mustFindCorruption(entry volumemeta.Shard) bool {
 	if w.state.RetiringProfile == nil {
 		return false
 	}
@@ -152,7 +152,7 @@ func TestPausedWaveReadsNoSamplesUnlessADrainWaits(t *testing.T) {
 }
 
 func TestSamplesCoverEveryShardWithinTheBound(t *testing.T) {
-	volume := &metadata.Volume{RetiringProfile: &narrowProfile}
+	volume := &volumemeta.Volume{RetiringProfile: &narrowProfile}
 	blocks := shard.Ranges{{Start: 10, Count: 3}, {Start: 1000, Count: 7}}
 	for _, shardCount := range []int{14, 15, 18, 24} {
 		samples := planner.SelectSamples(volume, slices.Repeat([]shard.Ranges{blocks}, shardCount))

@@ -10,7 +10,7 @@ import (
 	"restripe/internal/cluster"
 	"restripe/internal/control/planner"
 	"restripe/internal/erasure"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 )
 
 // The racks have 4, 4, 4, 4 and 3 nodes, and the dead node is in the last.
@@ -29,7 +29,7 @@ func TestDrainFinishesBesideADeadNodeOfAnotherRack(t *testing.T) {
 		m.syncMaps(cluster.NodeLost)
 		step := m.runUntil(planner.Wait)
 		require.NotContains(t, m.record.ListSlotNodes(), drained.ID)
-		if m.record.ContainsShard(func(entry metadata.Shard) bool { return entry.Node == drained.ID }) {
+		if m.record.ContainsShard(func(entry volumemeta.Shard) bool { return entry.Node == drained.ID }) {
 			return fmt.Errorf("the draining node %s keeps a retiring shard: %s", drained.Name, step.Reason)
 		}
 		return nil

@@ -14,7 +14,7 @@ import (
 	"restripe/internal/base/qos"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/shard"
 )
 
@@ -73,8 +73,8 @@ type Step struct {
 	IsConversion bool
 	// NeedsStoppedJobs marks an Abort that is not urgent, so that the running batches finish first.
 	NeedsStoppedJobs bool
-	Next             *metadata.Volume
-	Shards           []metadata.Shard
+	Next             *volumemeta.Volume
+	Shards           []volumemeta.Shard
 	// Reason says why some necessary work cannot start. IsBlocked means that waiting will not help.
 	Reason    string
 	IsBlocked bool
@@ -103,14 +103,14 @@ type Environment struct {
 }
 
 // IsQuarantined reports whether a restore forbids the removal of blocks from the shard.
-func (environment Environment) IsQuarantined(volume *metadata.Volume, entry metadata.Shard) bool {
+func (environment Environment) IsQuarantined(volume *volumemeta.Volume, entry volumemeta.Shard) bool {
 	return environment.Map.Restore.IsQuarantined(volume.GetShardID(entry))
 }
 
 // PrecedesCollection reports whether a collection request has closed volume to new rows. Requests after MovingEpoch close no
 // packed volume, because its seal would fail the running moves, and make the finished ones due for compaction again.
-func (environment Environment) PrecedesCollection(volume *metadata.Volume) bool {
-	if volume.Kind == metadata.PackedVolume && environment.MovingEpoch != 0 {
+func (environment Environment) PrecedesCollection(volume *volumemeta.Volume) bool {
+	if volume.Kind == volumemeta.PackedVolume && environment.MovingEpoch != 0 {
 		return volume.CreationCollectionEpoch < environment.MovingEpoch
 	}
 	return volume.CreationCollectionEpoch < environment.Map.CollectionEpoch
@@ -119,7 +119,7 @@ func (environment Environment) PrecedesCollection(volume *metadata.Volume) bool 
 // decision is one evaluation of the rules. A rule returns a Wait step if it has nothing to do.
 type decision struct {
 	Environment
-	metadata.VolumeState
+	volumemeta.VolumeState
 	// mayUseAnyNode offers a placement the nodes that are draining or in maintenance too.
 	mayUseAnyNode bool
 	// isPlacingConversion keeps a placement of the conversion class out of the space that is left to clients. A drain may use it.
@@ -129,11 +129,11 @@ type decision struct {
 	// requiredCohort, unless empty, is the only cohort whose nodes a placement is offered.
 	requiredCohort string
 	// keptShards are damaged shards that a repair does not rebuild.
-	keptShards []metadata.Shard
+	keptShards []volumemeta.Shard
 }
 
 // Decide returns the next step of a volume.
-func Decide(state metadata.VolumeState, environment Environment) Step {
+func Decide(state volumemeta.VolumeState, environment Environment) Step {
 	d := &decision{Environment: environment, VolumeState: state}
 	switch {
 	case !d.IsSealed:
@@ -158,7 +158,7 @@ func (d *decision) decideWithoutOperation(decideConversion func() Step) Step {
 
 // DecideWithoutConversion returns the step of a sealed volume that ends its operation and begins no conversion. It serves
 // only reports, because a conversion that cannot begin holds back no other work.
-func DecideWithoutConversion(state metadata.VolumeState, environment Environment) *Step {
+func DecideWithoutConversion(state volumemeta.VolumeState, environment Environment) *Step {
 	state.Operation = nil
 	step := (&decision{Environment: environment, VolumeState: state}).decideWithoutOperation(func() Step { return Step{} })
 	step.Next, step.Shards = nil, nil
@@ -195,21 +195,21 @@ func (d *decision) getFailureIndex(action Action) int {
 
 // AwaitsRepairStep reports whether a relocation, a Decode step, the scrub of unverified shards or the retirement of rebuilt
 // ones is possible, whatever the volume has to do first.
-func AwaitsRepairStep(state metadata.VolumeState, clusterMap *cluster.Map) bool {
+func AwaitsRepairStep(state volumemeta.VolumeState, clusterMap *cluster.Map) bool {
 	d := &decision{Environment: Environment{Map: clusterMap}, VolumeState: state}
 	isUnverified := d.IsSealed && d.Verified.Time.IsZero() && !slices.ContainsFunc(d.Shards, d.isUnhealthy)
 	return !d.decideRelocation().IsIdle() || d.Operation == nil && (isUnverified || d.decideDecode().Action == Decode || d.decideRetireOfCopies().Action != Wait)
 }
 
 // NeedsTrim reports whether a sealed volume has a shard that may hold blocks of no live row, and can be punched now.
-func NeedsTrim(state metadata.VolumeState, clusterMap *cluster.Map) bool {
+func NeedsTrim(state volumemeta.VolumeState, clusterMap *cluster.Map) bool {
 	return state.IsSealed && state.ContainsShard((&decision{Environment: Environment{Map: clusterMap}, VolumeState: state}).needsTrim)
 }
 
 // Classify is Decide for a scheduler, which needs no Step.Next. It assumes that the repair of a node that is gone
 // can begin, and so saves the placement, whose cost grows with the cluster.
-func Classify(state metadata.VolumeState, environment Environment) Step {
-	isGone := func(entry metadata.Shard) bool {
+func Classify(state volumemeta.VolumeState, environment Environment) Step {
+	isGone := func(entry volumemeta.Shard) bool {
 		return environment.Map.Nodes[entry.Node].GetShardState().NeedsRebuild()
 	}
 	if state.IsSealed && state.Operation == nil && slices.ContainsFunc(state.Shards, isGone) {
@@ -252,11 +252,11 @@ func (d *decision) getNodeName(id topology.NodeID) string {
 	return cmp.Or(d.Map.Nodes[id].Name, id.String())
 }
 
-func (d *decision) isUp(entry metadata.Shard) bool {
+func (d *decision) isUp(entry volumemeta.Shard) bool {
 	return d.Map.Nodes[entry.Node].GetShardState() == cluster.NodeUp
 }
 
-func (d *decision) isUnhealthy(entry metadata.Shard) bool { return !d.Map.IsShardHealthy(entry) }
+func (d *decision) isUnhealthy(entry volumemeta.Shard) bool { return !d.Map.IsShardHealthy(entry) }
 
 // requireHealthyLayout returns a Wait that names an unhealthy shard of the current layout, if there is one.
 func (d *decision) requireHealthyLayout() (waiting Step, isHealthy bool) {
@@ -267,14 +267,14 @@ func (d *decision) requireHealthyLayout() (waiting Step, isHealthy bool) {
 	return newWait("shard %s on node %s is not healthy", d.Shards[index].Role, d.getNodeName(d.Shards[index].Node)), false
 }
 
-func filterShards(shards []metadata.Shard, isSelected func(metadata.Shard) bool) []metadata.Shard {
-	return slices.DeleteFunc(slices.Clone(shards), func(entry metadata.Shard) bool { return !isSelected(entry) })
+func filterShards(shards []volumemeta.Shard, isSelected func(volumemeta.Shard) bool) []volumemeta.Shard {
+	return slices.DeleteFunc(slices.Clone(shards), func(entry volumemeta.Shard) bool { return !isSelected(entry) })
 }
 
 func (d *decision) decideSeal() Step {
 	exhaustedAt := d.Allocation.ExhaustedAt
 	// A move can take longer than the delay, so a packed volume is sealed when the moves into it have ended.
-	isExhausted := d.Kind != metadata.PackedVolume && !exhaustedAt.IsZero() && d.Now.Sub(exhaustedAt) > exhaustedSealDelay
+	isExhausted := d.Kind != volumemeta.PackedVolume && !exhaustedAt.IsZero() && d.Now.Sub(exhaustedAt) > exhaustedSealDelay
 	needsSeal := slices.ContainsFunc(d.Shards, d.isUnhealthy) || slices.ContainsFunc(d.Shards, d.isOutOfService) || isExhausted ||
 		d.PrecedesCollection(&d.Volume) || d.Map.HasCancelledProfile(&d.Volume) ||
 		d.isScrubDue()
@@ -299,14 +299,14 @@ func (d *decision) decidePunch() Step {
 	if !d.HasFreedRows {
 		return Step{}
 	}
-	return Step{Action: Punch, Shards: filterShards(d.ListAllShards(), func(entry metadata.Shard) bool {
+	return Step{Action: Punch, Shards: filterShards(d.ListAllShards(), func(entry volumemeta.Shard) bool {
 		return d.isUp(entry) && !d.IsQuarantined(&d.Volume, entry)
 	})}
 }
 
 func (d *decision) decideAudit() Step {
-	shards := filterShards(d.ListCommittedShards(), func(entry metadata.Shard) bool {
-		return d.isUp(entry) && entry.Damage == metadata.Intact && (!entry.IsTrimmed && !d.IsQuarantined(&d.Volume, entry) || d.isUnhealthy(entry))
+	shards := filterShards(d.ListCommittedShards(), func(entry volumemeta.Shard) bool {
+		return d.isUp(entry) && entry.Damage == volumemeta.Intact && (!entry.IsTrimmed && !d.IsQuarantined(&d.Volume, entry) || d.isUnhealthy(entry))
 	})
 	if len(shards) == 0 {
 		return Step{}
@@ -314,17 +314,17 @@ func (d *decision) decideAudit() Step {
 	return Step{Action: Audit, Shards: shards}
 }
 
-func (d *decision) needsTrim(entry metadata.Shard) bool {
+func (d *decision) needsTrim(entry volumemeta.Shard) bool {
 	return (!entry.IsTrimmed && !entry.HasAllPunches || d.hasLostFence(entry)) && d.isUp(entry) && !d.IsQuarantined(&d.Volume, entry)
 }
 
 // hasLostFence reports whether a late write can reach a shard whose node has restarted, and so forgotten its freed blocks.
 // It omits the shards that are audited after a restart.
-func (d *decision) hasLostFence(entry metadata.Shard) bool {
+func (d *decision) hasLostFence(entry volumemeta.Shard) bool {
 	if max(entry.AuditedEpoch, entry.TrimmedEpoch) >= d.Map.Nodes[entry.Node].Epoch {
 		return false
 	}
-	return entry.Damage != metadata.Intact && d.MayBeRewritten() || entry.HasAllPunches && !slices.Contains(d.ListCommittedShards(), entry)
+	return entry.Damage != volumemeta.Intact && d.MayBeRewritten() || entry.HasAllPunches && !slices.Contains(d.ListCommittedShards(), entry)
 }
 
 // decideTrim covers the shards that decideAudit does not.
@@ -333,7 +333,7 @@ func (d *decision) decideTrim() Step {
 		return Step{}
 	}
 	audited := d.decideAudit().Shards
-	shards := filterShards(d.ListAllShards(), func(entry metadata.Shard) bool { return d.needsTrim(entry) && !slices.Contains(audited, entry) })
+	shards := filterShards(d.ListAllShards(), func(entry volumemeta.Shard) bool { return d.needsTrim(entry) && !slices.Contains(audited, entry) })
 	if len(shards) == 0 {
 		return Step{}
 	}
@@ -368,23 +368,23 @@ func (d *decision) decideScrub() Step {
 
 // mayStayUnhealthy reports whether a repair is impossible, or a maintenance has delayed the scrub beyond its interval.
 func (d *decision) mayStayUnhealthy() bool {
-	isStoppedForMaintenance := func(entry metadata.Shard) bool { return d.isInMaintenance(entry) && !d.isUp(entry) }
+	isStoppedForMaintenance := func(entry volumemeta.Shard) bool { return d.isInMaintenance(entry) && !d.isUp(entry) }
 	isDelayed := IsScrubOverdue(&d.Volume, d.Environment) && slices.ContainsFunc(d.Shards, isStoppedForMaintenance)
 	return (isDelayed || slices.ContainsFunc(d.Shards, d.needsRebuild)) && !d.Operation.IsRepair() && d.decideRepair().Action == Wait
 }
 
 // IsScrubOverdue reports whether the last scrub of volume began more than the scrub interval ago.
-func IsScrubOverdue(volume *metadata.Volume, environment Environment) bool {
+func IsScrubOverdue(volume *volumemeta.Volume, environment Environment) bool {
 	return environment.Now.Sub(volume.Verified.Time) > environment.Map.Settings.ScrubInterval
 }
 
 func (d *decision) canExtendPartialScrub() bool {
-	isVerifiable := func(entry metadata.Shard) bool { return d.Verified.OmitsShard(entry) && !d.isUnhealthy(entry) }
+	isVerifiable := func(entry volumemeta.Shard) bool { return d.Verified.OmitsShard(entry) && !d.isUnhealthy(entry) }
 	return d.Verified.IsPartial && (slices.ContainsFunc(d.Shards, isVerifiable) || !slices.ContainsFunc(d.Shards, d.isUnhealthy))
 }
 
-func (d *decision) needsRebuild(entry metadata.Shard) bool {
-	return entry.Damage != metadata.Intact || d.Map.Nodes[entry.Node].GetShardState().NeedsRebuild()
+func (d *decision) needsRebuild(entry volumemeta.Shard) bool {
+	return entry.Damage != volumemeta.Intact || d.Map.Nodes[entry.Node].GetShardState().NeedsRebuild()
 }
 
 func (d *decision) isScrubDue() bool {

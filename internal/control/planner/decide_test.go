@@ -12,7 +12,7 @@ import (
 	"restripe/internal/cluster/reconfig"
 	"restripe/internal/control/planner"
 	"restripe/internal/erasure"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 )
 
 func newProfile(dataCount, parityCount int) erasure.Profile {
@@ -126,7 +126,7 @@ func TestRetirementWaits(t *testing.T) {
 		},
 		"for a damaged shard that cannot be rebuilt": func(m *model) {
 			m.corruptChunks(m.record.Shards[0], m.liveRows)
-			m.record.MarkDamage(m.record.Shards[0].Number, metadata.Incomplete)
+			m.record.MarkDamage(m.record.Shards[0].Number, volumemeta.Incomplete)
 			m.getSlotNode(0).setFreeBytes(0)
 			m.syncMaps(cluster.NodeDown)
 			m.requireWait("no node with free space", true)
@@ -139,7 +139,7 @@ func TestRetirementWaits(t *testing.T) {
 			m.restoreDisk(m.getSlotNode(0), nil)
 			m.restartNode(m.getSlotNode(0))
 			m.runThrough(planner.Retire)
-			require.Equal(m.t, metadata.Incomplete, m.record.Shards[0].Damage)
+			require.Equal(m.t, volumemeta.Incomplete, m.record.Shards[0].Damage)
 		},
 		"for a scrub": func(m *model) {
 			m.corruptChunks(m.record.Shards[0], m.liveRows)

@@ -6,7 +6,7 @@ import (
 
 	"restripe/internal/base/qos"
 	"restripe/internal/cluster"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/placement"
 	"restripe/internal/shard"
 )
@@ -14,13 +14,13 @@ import (
 // listDisplacedByRepair returns the retiring shards on permanent nodes whose role a current shard has in another domain.
 // A repair never waits for the failure domain. The shards that it replaces restore that tolerance without a copy, from
 // the moment that their nodes return.
-func listDisplacedByRepair(volume *metadata.Volume, clusterMap *cluster.Map) []metadata.Shard {
+func listDisplacedByRepair(volume *volumemeta.Volume, clusterMap *cluster.Map) []volumemeta.Shard {
 	if len(volume.Retiring) == 0 || clusterMap.SurvivesFailureDomain(volume) {
 		return nil
 	}
-	getDomain := func(entry metadata.Shard) domainID { return getDomainID(clusterMap, entry, clusterMap.FailureDomain) }
-	return filterShards(filterRecoverableShards(clusterMap, volume.Retiring), func(entry metadata.Shard) bool {
-		isCopyInOtherDomain := func(current metadata.Shard) bool {
+	getDomain := func(entry volumemeta.Shard) domainID { return getDomainID(clusterMap, entry, clusterMap.FailureDomain) }
+	return filterShards(filterRecoverableShards(clusterMap, volume.Retiring), func(entry volumemeta.Shard) bool {
+		isCopyInOtherDomain := func(current volumemeta.Shard) bool {
 			return current.Role == entry.Role && getDomain(current) != getDomain(entry)
 		}
 		return clusterMap.Nodes[entry.Node].IsPermanent() && slices.ContainsFunc(volume.Shards, isCopyInOtherDomain)
@@ -28,7 +28,7 @@ func listDisplacedByRepair(volume *metadata.Volume, clusterMap *cluster.Map) []m
 }
 
 // survivesWithDisplacedShards reports whether the current shards on slots, with displaced, survive any domain's loss.
-func (d *decision) survivesWithDisplacedShards(slots []placement.Node, displaced []metadata.Shard) bool {
+func (d *decision) survivesWithDisplacedShards(slots []placement.Node, displaced []volumemeta.Shard) bool {
 	shards := slices.Concat(d.newVolumeOnSlots(slots).Shards, displaced)
 	return len(listFatalDomains(d.Map, d.Code.DataSlots, shards, d.Map.FailureDomain)) == 0
 }
@@ -40,7 +40,7 @@ func (d *decision) hasShardsToRetire() bool {
 
 // needsDisplacedParity reports whether the displaced shards include old parity, which only RetiringProfile can keep.
 func (d *decision) needsDisplacedParity() bool {
-	return slices.ContainsFunc(listDisplacedShards(&d.Volume, d.Map), func(entry metadata.Shard) bool { return !containsRole(d.Shards, entry) })
+	return slices.ContainsFunc(listDisplacedShards(&d.Volume, d.Map), func(entry volumemeta.Shard) bool { return !containsRole(d.Shards, entry) })
 }
 
 // awaitRelocation returns the step of a volume whose displaced shards hold back its retirement.
@@ -49,14 +49,14 @@ func (d *decision) awaitRelocation() Step {
 		return step
 	}
 	displaced := listDisplacedShards(&d.Volume, d.Map)
-	if index := slices.IndexFunc(displaced, func(entry metadata.Shard) bool { return !d.isUp(entry) }); index >= 0 {
+	if index := slices.IndexFunc(displaced, func(entry volumemeta.Shard) bool { return !d.isUp(entry) }); index >= 0 {
 		return newWait("the replaced shards stay until the volume has been relocated: node %s is down", d.getNodeName(displaced[index].Node))
 	}
 	return newWait("the replaced shards stay until the volume has been relocated")
 }
 
 // assignSlots gives the slot of each of shards to its node, if that is up and in service.
-func (d *decision) assignSlots(slots []placement.Node, shards []metadata.Shard) []placement.Node {
+func (d *decision) assignSlots(slots []placement.Node, shards []volumemeta.Shard) []placement.Node {
 	for _, entry := range shards {
 		if d.isUp(entry) && !d.isOutOfService(entry) {
 			slots[d.Code.GetSlot(entry.Role)] = d.Map.Nodes[entry.Node].GetPlacementNode()
@@ -103,7 +103,7 @@ func (d *decision) preferOriginalDomains(class qos.Class, vacated []int, placed 
 		return placed
 	}
 	// The shard with the lowest number is the original one of its slot, and is assigned last.
-	slices.SortFunc(displaced, func(left, right metadata.Shard) int { return cmp.Compare(right.Number, left.Number) })
+	slices.SortFunc(displaced, func(left, right volumemeta.Shard) int { return cmp.Compare(right.Number, left.Number) })
 	originals := map[int]placement.Node{}
 	for _, entry := range displaced {
 		originals[d.Code.GetSlot(entry.Role)] = d.Map.Nodes[entry.Node].GetPlacementNode()

@@ -4,21 +4,21 @@ import (
 	"slices"
 
 	"restripe/internal/cluster"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 )
 
 // ListExcludedShards returns the sources on nodes that count as down or lost only for a broken link. Such a node still answers most builders.
-func ListExcludedShards(volume *metadata.Volume, clusterMap *cluster.Map) []metadata.Shard {
-	return filterShards(volume.ListCommittedShards(), func(entry metadata.Shard) bool {
+func ListExcludedShards(volume *volumemeta.Volume, clusterMap *cluster.Map) []volumemeta.Shard {
+	return filterShards(volume.ListCommittedShards(), func(entry volumemeta.Shard) bool {
 		node := clusterMap.Nodes[entry.Node]
-		return entry.Damage != metadata.Inconsistent && node.GetShardState() != cluster.NodeUp && node.IsExcluded()
+		return entry.Damage != volumemeta.Inconsistent && node.GetShardState() != cluster.NodeUp && node.IsExcluded()
 	})
 }
 
 // ListExcludedSources returns ListExcludedShards if operation is a repair that can build rows of usedSlots with them and not without them.
-func ListExcludedSources(volume *metadata.Volume, operation *metadata.Operation, clusterMap *cluster.Map, usedSlots int) []metadata.Shard {
-	excluded, up := ListExcludedShards(volume, clusterMap), filterShards(volume.ListCommittedShards(), func(entry metadata.Shard) bool {
-		return entry.Damage != metadata.Inconsistent && clusterMap.Nodes[entry.Node].GetShardState() == cluster.NodeUp
+func ListExcludedSources(volume *volumemeta.Volume, operation *volumemeta.Operation, clusterMap *cluster.Map, usedSlots int) []volumemeta.Shard {
+	excluded, up := ListExcludedShards(volume, clusterMap), filterShards(volume.ListCommittedShards(), func(entry volumemeta.Shard) bool {
+		return entry.Damage != volumemeta.Inconsistent && clusterMap.Nodes[entry.Node].GetShardState() == cluster.NodeUp
 	})
 	if len(excluded) == 0 || !operation.IsRepair() || canBuildRows(up, operation.Pending, usedSlots) ||
 		!canBuildRows(slices.Concat(up, excluded), operation.Pending, usedSlots) {
@@ -28,6 +28,6 @@ func ListExcludedSources(volume *metadata.Volume, operation *metadata.Operation,
 }
 
 // mayReadExcludedNodes lets a repair that needs no such node go first, because it is possible that no builder reaches them.
-func (d *decision) mayReadExcludedNodes(operation *metadata.Operation) bool {
+func (d *decision) mayReadExcludedNodes(operation *volumemeta.Operation) bool {
 	return len(ListExcludedSources(&d.Volume, operation, d.Map, d.Usage.GetMaxUsedSlots())) > 0 && !d.canBeginCompleteRepair(filterShards(listUsableSources(&d.Volume, d.Map), d.isUp))
 }

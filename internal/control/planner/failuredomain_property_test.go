@@ -14,7 +14,7 @@ import (
 	"restripe/internal/cluster/reconfig"
 	"restripe/internal/control/planner"
 	"restripe/internal/erasure"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/placement"
 )
 
@@ -30,7 +30,7 @@ type topologySimulator struct {
 	cohorts       []string
 	// isToleranceRequired is set once all policies outside a wave have fitted the nodes that are up. No event clears it.
 	isToleranceRequired bool
-	backupVolume        metadata.Volume
+	backupVolume        volumemeta.Volume
 	backupMap           *cluster.Map
 	history             []string
 	violation           string
@@ -120,7 +120,7 @@ func (s *topologySimulator) runHistory(eventCount int) {
 		s.recordViolation("convergence: the volume does not regain its tolerance")
 	case isPolicyBinding && s.record.Profile != policy.Profile && (!s.isToleranceRequired || s.canPlaceStripe(policy.Profile)):
 		s.recordViolation("policy: the volume does not reach its policy: " + step.Reason)
-	case s.record.ContainsShard(func(entry metadata.Shard) bool { return s.getNode(entry.Node).intent.IsDraining }):
+	case s.record.ContainsShard(func(entry volumemeta.Shard) bool { return s.getNode(entry.Node).intent.IsDraining }):
 		s.recordViolation("drain: an accepted drain does not finish: " + step.Reason)
 	}
 }
@@ -146,9 +146,9 @@ func (s *topologySimulator) runUntilIdle() planner.Step {
 }
 
 // listFatalDomains counts the files of nodes that are down, and not those of removed ones.
-func (s *topologySimulator) listFatalDomains(shards []metadata.Shard) (fatal []int) {
+func (s *topologySimulator) listFatalDomains(shards []volumemeta.Shard) (fatal []int) {
 	for domainIndex := range s.domainCount {
-		remaining := slices.DeleteFunc(slices.Clone(shards), func(entry metadata.Shard) bool {
+		remaining := slices.DeleteFunc(slices.Clone(shards), func(entry volumemeta.Shard) bool {
 			node := s.getNode(entry.Node)
 			return node.isReplaced || node.files[entry.Number].getValidRows()&1 == 0 || s.domainIndexes[node.ID] == domainIndex
 		})
@@ -288,7 +288,7 @@ func (s *topologySimulator) restoreBackup() {
 	}
 	for _, entry := range s.record.ListCommittedShards() {
 		if !restored.HasShard(entry.Number) {
-			restored.Retiring = append(restored.Retiring, metadata.Shard{Number: entry.Number, Role: entry.Role, Node: entry.Node, HasMissedScrub: true})
+			restored.Retiring = append(restored.Retiring, volumemeta.Shard{Number: entry.Number, Role: entry.Role, Node: entry.Node, HasMissedScrub: true})
 			if !entry.Role.IsData() && int(entry.Role.End-entry.Role.Start) < restored.Profile.DataCount {
 				restored.RetiringProfile = new(narrowProfile)
 			}
@@ -297,7 +297,7 @@ func (s *topologySimulator) restoreBackup() {
 	config := s.backupMap.Config
 	config.FailureDomain = s.rootMap.FailureDomain
 	config.Restore.Epoch = s.rootMap.Restore.Epoch + 1
-	restored.Verified, restored.ShardCount = metadata.ScrubMark{}, uint32(config.Restore.Epoch)*firstRestoredShardNumber
+	restored.Verified, restored.ShardCount = volumemeta.ScrubMark{}, uint32(config.Restore.Epoch)*firstRestoredShardNumber
 	s.record.Volume = restored
 	s.publishConfig(config)
 	for _, node := range s.nodes {
@@ -330,14 +330,14 @@ func (s *topologySimulator) moveRows() {
 		return
 	}
 	s.recordEvent("move rows to %s at %s", request.Cohort, request.Profile)
-	volume := metadata.Volume{
-		ID: s.record.ID, Kind: metadata.PackedVolume, Code: s.record.Code, Profile: request.Profile, IsSealed: true,
-		CreatedAt: s.now, CreationWave: s.rootMap.Wave.ID, Verified: metadata.ScrubMark{Time: s.now},
+	volume := volumemeta.Volume{
+		ID: s.record.ID, Kind: volumemeta.PackedVolume, Code: s.record.Code, Profile: request.Profile, IsSealed: true,
+		CreatedAt: s.now, CreationWave: s.rootMap.Wave.ID, Verified: volumemeta.ScrubMark{Time: s.now},
 		ShardCount: s.record.ShardCount,
 	}
 	for _, role := range volume.Code.ListRoles(volume.Profile) {
 		node := s.rootMap.Nodes[topology.NodeID(slots[volume.Code.GetSlot(role)].ID)]
-		entry := metadata.Shard{Number: volume.ShardCount, Role: role, Node: node.ID, AuditedEpoch: node.Epoch}
+		entry := volumemeta.Shard{Number: volume.ShardCount, Role: role, Node: node.ID, AuditedEpoch: node.Epoch}
 		s.writeChunks(entry, s.liveRows)
 		volume.Shards = append(volume.Shards, entry)
 		volume.ShardCount++

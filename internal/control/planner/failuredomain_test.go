@@ -11,7 +11,7 @@ import (
 	"restripe/internal/cluster"
 	"restripe/internal/control/planner"
 	"restripe/internal/erasure"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/placement"
 )
 
@@ -49,12 +49,12 @@ func (m *model) requireToleratedDomain(expected placement.Domain) {
 // runWithDomainTolerance runs the volume until it is idle. Before each step its files must survive any domain's loss.
 func (m *model) runWithDomainTolerance(domain placement.Domain) {
 	m.t.Helper()
-	getDomainName := func(entry metadata.Shard) string {
+	getDomainName := func(entry volumemeta.Shard) string {
 		return m.rootMap.Nodes[entry.Node].GetPlacementNode().GetDomainName(domain)
 	}
 	for range maxStepCount {
 		for _, lost := range m.record.Shards {
-			isLost := func(entry metadata.Shard) bool { return getDomainName(entry) == getDomainName(lost) }
+			isLost := func(entry volumemeta.Shard) bool { return getDomainName(entry) == getDomainName(lost) }
 			remaining := slices.DeleteFunc(m.listReadableChunks(0), isLost)
 			require.True(m.t, isDecodable(remaining, dataSlotCount, nil), "without %s", getDomainName(lost))
 		}
@@ -192,7 +192,7 @@ func newThreeDomainModel(t *testing.T, domain placement.Domain, widenPolicy func
 	options.nodeCount = 3 * nodesPerLargeDomain
 	m := newModel(t, options)
 	m.assignDomains(domain, nodesPerLargeDomain)
-	m.record.IsSealed, m.record.Kind = true, metadata.PackedVolume
+	m.record.IsSealed, m.record.Kind = true, volumemeta.PackedVolume
 	m.requireWait("", false)
 	m.requireToleratedDomain(domain)
 	m.changeConfig(func(next *cluster.Config) { widenPolicy(m, next) })
@@ -212,7 +212,7 @@ func TestFittedVolumeIsMergedOnceDomainsAreAdded(t *testing.T) {
 func TestRestoredVolumeOnOneHostIsMerged(t *testing.T) {
 	m := newModel(t, modelOptions{basis: erasure.Nested, profile: narrowProfile, nodeCount: 16, rackCount: 1})
 	m.setHosts(16)
-	m.record.IsSealed, m.record.Kind = true, metadata.PackedVolume
+	m.record.IsSealed, m.record.Kind = true, volumemeta.PackedVolume
 	m.changeConfig(func(next *cluster.Config) { widePolicyCauses["restore"](m, next) })
 	m.checkConvergence(wideProfile)
 }

@@ -5,7 +5,7 @@ import (
 
 	"restripe/internal/base/qos"
 	"restripe/internal/base/topology"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/placement"
 	"restripe/internal/shard"
 )
@@ -13,30 +13,30 @@ import (
 // A pause, the policy or a lack of racks or hosts can hold the old parity of a conversion for any time. Nodes must be able to leave
 // meanwhile, so their old parity is built on other nodes, and only the retiring shards on the leaving nodes are dropped.
 
-func (d *decision) isLeaving(entry metadata.Shard) bool {
+func (d *decision) isLeaving(entry volumemeta.Shard) bool {
 	return d.isDraining(entry) || d.Map.Nodes[entry.Node].GetShardState().NeedsRebuild()
 }
 
-func containsRole(shards []metadata.Shard, entry metadata.Shard) bool {
-	return slices.ContainsFunc(shards, func(other metadata.Shard) bool { return other.Role == entry.Role })
+func containsRole(shards []volumemeta.Shard, entry volumemeta.Shard) bool {
+	return slices.ContainsFunc(shards, func(other volumemeta.Shard) bool { return other.Role == entry.Role })
 }
 
 // listStayingShards returns the current shards, and the healthy retiring ones on nodes that are not leaving.
-func (d *decision) listStayingShards() []metadata.Shard {
-	return slices.Concat(d.Shards, filterShards(d.Retiring, func(entry metadata.Shard) bool { return !d.isLeaving(entry) && !d.isUnhealthy(entry) }))
+func (d *decision) listStayingShards() []volumemeta.Shard {
+	return slices.Concat(d.Shards, filterShards(d.Retiring, func(entry volumemeta.Shard) bool { return !d.isLeaving(entry) && !d.isUnhealthy(entry) }))
 }
 
 // listUnreplacedParity returns the old parity on leaving nodes whose role no staying shard has.
-func (d *decision) listUnreplacedParity() []metadata.Shard {
+func (d *decision) listUnreplacedParity() []volumemeta.Shard {
 	staying := d.listStayingShards()
-	return filterShards(d.Retiring, func(entry metadata.Shard) bool { return d.isLeaving(entry) && !containsRole(staying, entry) })
+	return filterShards(d.Retiring, func(entry volumemeta.Shard) bool { return d.isLeaving(entry) && !containsRole(staying, entry) })
 }
 
 // listHeldShards returns the retiring shards that a RetireLeaving step keeps. It drops old parity without a replacement only
 // from a node that is gone and that the administrator has given up.
-func (d *decision) listHeldShards() []metadata.Shard {
+func (d *decision) listHeldShards() []volumemeta.Shard {
 	displaced, unreplaced := listDisplacedShards(&d.Volume, d.Map), d.listUnreplacedParity()
-	return filterShards(d.Retiring, func(entry metadata.Shard) bool {
+	return filterShards(d.Retiring, func(entry volumemeta.Shard) bool {
 		node := d.Map.Nodes[entry.Node]
 		mayServe := node.IsPermanent() || !node.GetShardState().NeedsRebuild()
 		return !d.isLeaving(entry) || slices.Contains(displaced, entry) || mayServe && slices.Contains(unreplaced, entry)
@@ -73,7 +73,7 @@ func (d *decision) beginParityMove() Step {
 		return d.newShortage("the old parity cannot leave its node before the conversion has finished: %v", err)
 	}
 	next := d.CloneVolume()
-	next.Operation = &metadata.Operation{Class: qos.ClassRepair, Profile: d.Profile, Move: metadata.DrainMove, SpaceUse: new(shard.ClientUse)}
+	next.Operation = &volumemeta.Operation{Class: qos.ClassRepair, Profile: d.Profile, Move: volumemeta.DrainMove, SpaceUse: new(shard.ClientUse)}
 	for _, entry := range d.Shards {
 		next.Operation.Kept = append(next.Operation.Kept, entry.Number)
 	}
@@ -98,7 +98,7 @@ func (d *decision) beginParityMove() Step {
 // placeOldParitySlots returns the current slots, followed by the parity slots that only retiring shards have.
 func (d *decision) placeOldParitySlots() ([]placement.Node, error) {
 	profile, slots := d.Profile, d.listSlots()
-	surplus := filterShards(d.Retiring, func(entry metadata.Shard) bool { return d.Code.GetSlot(entry.Role) >= len(slots) })
+	surplus := filterShards(d.Retiring, func(entry volumemeta.Shard) bool { return d.Code.GetSlot(entry.Role) >= len(slots) })
 	if !slices.ContainsFunc(surplus, d.isLeaving) {
 		return slots, nil
 	}

@@ -9,7 +9,7 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/erasure"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/placement"
 	"restripe/internal/shard"
 )
@@ -27,7 +27,7 @@ func isMerge(from, to erasure.Profile) bool {
 func (d *decision) listSlots() []placement.Node { return d.Map.ListSlots(&d.Volume) }
 
 // newVolumeOnSlots returns a copy of the volume whose current shards are on slots.
-func (d *decision) newVolumeOnSlots(slots []placement.Node) *metadata.Volume {
+func (d *decision) newVolumeOnSlots(slots []placement.Node) *volumemeta.Volume {
 	moved := d.CloneVolume()
 	for index, entry := range moved.Shards {
 		moved.Shards[index].Node = topology.NodeID(slots[d.Code.GetSlot(entry.Role)].ID)
@@ -84,7 +84,7 @@ func (d *decision) decideSlotRepair() Step {
 	var vacated []int
 	hasDamage := false
 	for _, entry := range d.Shards {
-		isDamaged := entry.Damage != metadata.Intact && d.isUp(entry)
+		isDamaged := entry.Damage != volumemeta.Intact && d.isUp(entry)
 		hasDamage = hasDamage || isDamaged
 		mustMove := d.Map.Nodes[entry.Node].GetShardState().NeedsRebuild() || isDamaged && !d.hasRoomForSlot(entry)
 		if slot := d.Code.GetSlot(entry.Role); mustMove && !slices.Contains(vacated, slot) {
@@ -96,7 +96,7 @@ func (d *decision) decideSlotRepair() Step {
 	}
 	if GetFaultTolerance(d.Map, d.VolumeState) < 1 {
 		// The next loss would be fatal, so the repair does not count on the return of nodes in maintenance.
-		vacated = append(vacated, d.listSlotIndexes(func(entry metadata.Shard) bool {
+		vacated = append(vacated, d.listSlotIndexes(func(entry volumemeta.Shard) bool {
 			return d.isInMaintenance(entry) && d.Map.Nodes[entry.Node].GetShardState() == cluster.NodeDown
 		})...)
 	}
@@ -135,10 +135,10 @@ func (d *decision) beginPartialRepair(vacated []int) Step {
 }
 
 // hasRoomForSlot reports whether the node of entry can take a second copy of the damaged shards that it holds.
-func (d *decision) hasRoomForSlot(entry metadata.Shard) bool {
+func (d *decision) hasRoomForSlot(entry volumemeta.Shard) bool {
 	var requiredBytes int64
 	for _, other := range d.Shards {
-		if other.Node == entry.Node && other.Damage != metadata.Intact {
+		if other.Node == entry.Node && other.Damage != volumemeta.Intact {
 			requiredBytes += d.Usage.GetStoredBytes(other.Role)
 		}
 	}
@@ -158,12 +158,12 @@ func (d *decision) beginRepair(profile erasure.Profile, vacated []int) Step {
 	}
 	if profile == d.Profile {
 		if preferred := d.preferOriginalDomains(qos.ClassRepair, vacated, placed); !slices.Equal(preferred, placed) {
-			if step := d.recordOperation(&metadata.Operation{Class: qos.ClassRepair, Profile: profile}, preferred); step.Action == Begin {
+			if step := d.recordOperation(&volumemeta.Operation{Class: qos.ClassRepair, Profile: profile}, preferred); step.Action == Begin {
 				return step
 			}
 		}
 	}
-	operation := &metadata.Operation{Class: qos.ClassRepair, Profile: profile}
+	operation := &volumemeta.Operation{Class: qos.ClassRepair, Profile: profile}
 	if profile != d.Profile {
 		// The added parity outlasts the outage, so it has the limit of a split.
 		operation.SpaceUse = new(shard.GrowthUse)
@@ -317,13 +317,13 @@ func (d *decision) beginConversionWithMoves(request placement.Request) Step {
 
 // GetForcedMoveBytes returns the size of the shards that the conversion of a volume has to rebuild on other nodes,
 // because their slots would share a node or lose the rack tolerance.
-func GetForcedMoveBytes(state metadata.VolumeState, environment Environment) (byteCount int64) {
+func GetForcedMoveBytes(state volumemeta.VolumeState, environment Environment) (byteCount int64) {
 	step := (&decision{Environment: environment, VolumeState: state}).decideConversion()
 	if step.Action != Begin {
 		return 0
 	}
 	for _, entry := range step.Next.Operation.Pending {
-		if slices.ContainsFunc(state.Shards, func(current metadata.Shard) bool { return current.Role == entry.Role && current.Node != entry.Node }) {
+		if slices.ContainsFunc(state.Shards, func(current volumemeta.Shard) bool { return current.Role == entry.Role && current.Node != entry.Node }) {
 			byteCount += state.Usage.GetStoredBytes(entry.Role)
 		}
 	}
@@ -376,7 +376,7 @@ func (d *decision) beginBetterPlacement() Step {
 }
 
 // isRelocationUseful reports whether slots give volume a tolerance that it lacks.
-func (d *decision) isRelocationUseful(volume *metadata.Volume, slots []placement.Node) bool {
+func (d *decision) isRelocationUseful(volume *volumemeta.Volume, slots []placement.Node) bool {
 	if !placement.Evaluate(d.Code.DataSlots, d.Profile, d.Map.ListSlots(volume)).HasDistinctNodes {
 		return true
 	}
@@ -386,16 +386,16 @@ func (d *decision) isRelocationUseful(volume *metadata.Volume, slots []placement
 // beginRelocation copies shards to other nodes within the bandwidth of repair. It restores no lost shard, so it must leave
 // the space that is reserved for that, and takes only the space of use.
 func (d *decision) beginRelocation(use shard.SpaceUse, slots []placement.Node) Step {
-	return d.recordOperation(&metadata.Operation{Class: qos.ClassRepair, Profile: d.Profile, SpaceUse: &use}, slots)
+	return d.recordOperation(&volumemeta.Operation{Class: qos.ClassRepair, Profile: d.Profile, SpaceUse: &use}, slots)
 }
 
 func (d *decision) beginOperation(class qos.Class, profile erasure.Profile, slots []placement.Node) Step {
-	return d.recordOperation(&metadata.Operation{Class: class, Profile: profile, Reencode: class == qos.ClassConversion && d.Map.Wave.Reencode}, slots)
+	return d.recordOperation(&volumemeta.Operation{Class: class, Profile: profile, Reencode: class == qos.ClassConversion && d.Map.Wave.Reencode}, slots)
 }
 
 // recordOperation records the intent to store the operation's profile on slots. It keeps the shards that already fit,
 // reinstates healthy retiring ones, and lists the others as pending under new numbers.
-func (d *decision) recordOperation(operation *metadata.Operation, slots []placement.Node) Step {
+func (d *decision) recordOperation(operation *volumemeta.Operation, slots []placement.Node) Step {
 	next, class, profile := d.CloneVolume(), operation.Class, operation.Profile
 	// The volume may precede a rise of the cluster's parity slot count.
 	next.Code.ParitySlots = max(next.Code.ParitySlots, profile.ParityCount)
@@ -429,30 +429,30 @@ func (d *decision) recordOperation(operation *metadata.Operation, slots []placem
 const regressedShardNumberBit = 1 << 23
 
 // newPendingShard issues the next shard number of next.
-func (d *decision) newPendingShard(next *metadata.Volume, role erasure.Role, node topology.NodeID) metadata.Shard {
+func (d *decision) newPendingShard(next *volumemeta.Volume, role erasure.Role, node topology.NodeID) volumemeta.Shard {
 	if d.Map.Restore.HasLostMoves {
 		next.ShardCount |= regressedShardNumberBit
 	}
 	next.ShardCount++
-	return metadata.Shard{Number: next.ShardCount - 1, Role: role, Node: node, AuditedEpoch: d.Map.Nodes[node].Epoch, IsTrimmed: true}
+	return volumemeta.Shard{Number: next.ShardCount - 1, Role: role, Node: node, AuditedEpoch: d.Map.Nodes[node].Epoch, IsTrimmed: true}
 }
 
 // findReusableShard keeps a damaged shard only if this operation is not the one to rebuild it.
-func (d *decision) findReusableShard(role erasure.Role, node topology.NodeID, class qos.Class) (metadata.Shard, bool) {
+func (d *decision) findReusableShard(role erasure.Role, node topology.NodeID, class qos.Class) (volumemeta.Shard, bool) {
 	for index, entry := range d.ListCommittedShards() {
 		if entry.Role != role || entry.Node != node {
 			continue
 		}
 		isCurrent := index < len(d.Shards)
-		needsRebuild := entry.Damage != metadata.Intact && class == qos.ClassRepair && d.hasRoomForSlot(entry) && !slices.Contains(d.keptShards, entry)
+		needsRebuild := entry.Damage != volumemeta.Intact && class == qos.ClassRepair && d.hasRoomForSlot(entry) && !slices.Contains(d.keptShards, entry)
 		if isCurrent && !needsRebuild || d.Map.IsShardHealthy(entry) && !entry.HasMissedScrub {
 			return entry, true
 		}
 	}
-	return metadata.Shard{}, false
+	return volumemeta.Shard{}, false
 }
 
-func (d *decision) checkPendingShards(operation *metadata.Operation) Step {
+func (d *decision) checkPendingShards(operation *volumemeta.Operation) Step {
 	if waiting := d.requireNoMaintenance(operation.Pending); waiting.Reason != "" && operation.Class == qos.ClassConversion {
 		return waiting
 	}
@@ -478,7 +478,7 @@ func (d *decision) checkPendingShards(operation *metadata.Operation) Step {
 	return d.checkSources(operation)
 }
 
-func newPlanShards(shards []metadata.Shard) []erasure.Shard {
+func newPlanShards(shards []volumemeta.Shard) []erasure.Shard {
 	converted := make([]erasure.Shard, len(shards))
 	for index, entry := range shards {
 		converted[index] = erasure.Shard{Role: entry.Role, Node: uint64(entry.Node)}
@@ -488,12 +488,12 @@ func newPlanShards(shards []metadata.Shard) []erasure.Shard {
 
 // GetFaultTolerance returns how many further node losses every live row of a volume survives. It counts
 // healthy shards only, and is negative if they do not suffice.
-func GetFaultTolerance(clusterMap *cluster.Map, state metadata.VolumeState) int {
+func GetFaultTolerance(clusterMap *cluster.Map, state volumemeta.VolumeState) int {
 	healthy := filterShards(state.ListCommittedShards(), clusterMap.IsShardHealthy)
 	return erasure.GetFaultTolerance(newPlanShards(healthy), max(1, state.Usage.GetMaxUsedSlots()))
 }
 
 // IsRackTolerant reports whether each stripe of a volume survives the loss of any one rack.
-func IsRackTolerant(clusterMap *cluster.Map, volume *metadata.Volume) bool {
+func IsRackTolerant(clusterMap *cluster.Map, volume *volumemeta.Volume) bool {
 	return placement.Evaluate(volume.Code.DataSlots, volume.Profile, clusterMap.ListSlots(volume)).IsRackTolerant
 }

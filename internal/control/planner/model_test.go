@@ -17,6 +17,7 @@ import (
 	"restripe/internal/config"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/shard"
 )
 
@@ -72,7 +73,7 @@ type model struct {
 	rootMap, cachedMap *cluster.Map
 	writeFailures      map[topology.NodeID]string
 
-	record    metadata.VersionedVolume
+	record    volumemeta.VersionedVolume
 	isDeleted bool
 	// usedSlots has the used slot count of each row ever written.
 	usedSlots           []int
@@ -88,7 +89,7 @@ type model struct {
 	// discoveryTime is when the record last gained a damaged shard from a step other than a scrub.
 	discoveryTime time.Time
 	// rowScrubs has, by row, the time and the controller's latest wave at its last scrub.
-	rowScrubs [64]metadata.ScrubMark
+	rowScrubs [64]volumemeta.ScrubMark
 	// eventCounts counts the actions and races that have occurred, by name.
 	eventCounts map[string]int
 }
@@ -110,18 +111,18 @@ func newModel(t *testing.T, options modelOptions) *model {
 	}
 	m.rootMap.Settings = metadata.Settings{Code: code, DefaultProfile: options.profile, ScrubInterval: scrubInterval}
 	m.addNodes(options.nodeCount, options.rackCount)
-	volume := metadata.Volume{
-		ID: shard.VolumeID(options.seed + 1), Code: code, Profile: options.profile, CreatedAt: m.now, Verified: metadata.ScrubMark{Time: m.now},
+	volume := volumemeta.Volume{
+		ID: shard.VolumeID(options.seed + 1), Code: code, Profile: options.profile, CreatedAt: m.now, Verified: volumemeta.ScrubMark{Time: m.now},
 	}
 	for _, role := range code.ListRoles(options.profile) {
 		index := code.GetSlot(role)
 		if options.nodeCount < dataSlotCount+options.profile.ParityCount && index >= dataSlotCount/2 {
 			index -= dataSlotCount / 2
 		}
-		volume.Shards = append(volume.Shards, metadata.Shard{Number: volume.ShardCount, Role: role, Node: m.nodes[index].ID, AuditedEpoch: 1})
+		volume.Shards = append(volume.Shards, volumemeta.Shard{Number: volume.ShardCount, Role: role, Node: m.nodes[index].ID, AuditedEpoch: 1})
 		volume.ShardCount++
 	}
-	m.record = metadata.VersionedVolume{Volume: volume, Version: 1}
+	m.record = volumemeta.VersionedVolume{Volume: volume, Version: 1}
 	for _, usedSlots := range []int{dataSlotCount, 3, dataSlotCount} {
 		m.writeRow(usedSlots)
 	}
@@ -228,7 +229,7 @@ func (m *model) selectStoredRows(role erasure.Role, rows rowSet) (stored rowSet)
 	return stored
 }
 
-func (m *model) writeChunks(entry metadata.Shard, rows rowSet) bool {
+func (m *model) writeChunks(entry volumemeta.Shard, rows rowSet) bool {
 	node := m.getNode(entry.Node)
 	if !node.isUp || m.writeFailures[node.ID] != "" {
 		return false
@@ -243,13 +244,13 @@ func (m *model) deleteRows(rows rowSet) {
 	m.liveRows &^= rows
 }
 
-func (m *model) readVolumeState() metadata.VolumeState {
-	usage := metadata.Usage{BlocksByUsedSlots: map[int]int64{}}
+func (m *model) readVolumeState() volumemeta.VolumeState {
+	usage := volumemeta.Usage{BlocksByUsedSlots: map[int]int64{}}
 	for row := range m.liveRows.iterateRows() {
 		usage.LogicalBytes += int64(m.usedSlots[row]) * shard.BlockSize
 		usage.BlocksByUsedSlots[m.usedSlots[row]]++
 	}
-	return metadata.VolumeState{VersionedVolume: m.record, Usage: usage, HasFreedRows: m.freedRows != 0}
+	return volumemeta.VolumeState{VersionedVolume: m.record, Usage: usage, HasFreedRows: m.freedRows != 0}
 }
 
 func (m *model) crashNode(node *modelNode) {
@@ -291,7 +292,7 @@ func (m *model) replaceDisk(node *modelNode) {
 	m.addNode(node.Rack)
 }
 
-func (m *model) corruptChunks(entry metadata.Shard, rows rowSet) {
+func (m *model) corruptChunks(entry volumemeta.Shard, rows rowSet) {
 	node := m.getNode(entry.Node)
 	if file := node.files[entry.Number]; file.rows&rows != 0 {
 		node.files[entry.Number] = shardFile{file.rows, file.corruptRows | file.rows&rows}

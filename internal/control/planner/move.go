@@ -7,27 +7,27 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/erasure"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/placement"
 	"restripe/internal/shard"
 )
 
 // A move is an operation that copies healthy shards to other nodes. The originals retire like any replaced shard.
 
-func (d *decision) isDraining(entry metadata.Shard) bool {
+func (d *decision) isDraining(entry volumemeta.Shard) bool {
 	return d.Map.Nodes[entry.Node].Intent.IsDraining
 }
 
-func (d *decision) isInMaintenance(entry metadata.Shard) bool {
+func (d *decision) isInMaintenance(entry volumemeta.Shard) bool {
 	return d.Map.Nodes[entry.Node].IsInMaintenance()
 }
 
-func (d *decision) isOutOfService(entry metadata.Shard) bool {
+func (d *decision) isOutOfService(entry volumemeta.Shard) bool {
 	return !d.Map.Nodes[entry.Node].IsInService()
 }
 
 // requireNoMaintenance returns a Wait that names the node of one of shards that is in maintenance, if there is one.
-func (d *decision) requireNoMaintenance(shards []metadata.Shard) Step {
+func (d *decision) requireNoMaintenance(shards []volumemeta.Shard) Step {
 	if index := slices.IndexFunc(shards, d.isInMaintenance); index >= 0 {
 		return newWait("node %s is in maintenance", d.getNodeName(shards[index].Node))
 	}
@@ -35,7 +35,7 @@ func (d *decision) requireNoMaintenance(shards []metadata.Shard) Step {
 }
 
 // listSlotIndexes returns the slots that have a current shard for which isSelected holds.
-func (d *decision) listSlotIndexes(isSelected func(metadata.Shard) bool) (indexes []int) {
+func (d *decision) listSlotIndexes(isSelected func(volumemeta.Shard) bool) (indexes []int) {
 	for _, entry := range d.Shards {
 		if isSelected(entry) {
 			indexes = append(indexes, d.Code.GetSlot(entry.Role))
@@ -46,7 +46,7 @@ func (d *decision) listSlotIndexes(isSelected func(metadata.Shard) bool) (indexe
 
 // PlanDrain returns the step that would begin to move a volume off its draining nodes, whatever else it is doing. If the
 // other nodes cannot place the volume's profile, that step follows its conversion to the fitted one.
-func PlanDrain(state metadata.VolumeState, environment Environment) Step {
+func PlanDrain(state volumemeta.VolumeState, environment Environment) Step {
 	d := &decision{Environment: environment, VolumeState: state}
 	step := d.decideDrain()
 	if step.Reason == "" || d.Map.CanPlaceProfile(d.Profile) {
@@ -99,7 +99,7 @@ func (d *decision) beginDrain(slots []placement.Node) Step {
 	if obstacle.Reason != "" {
 		return obstacle
 	}
-	return d.beginMove(metadata.DrainMove, slots)
+	return d.beginMove(volumemeta.DrainMove, slots)
 }
 
 // checkMovedSlots refuses slots that are worse than the current ones for one of profiles.
@@ -117,7 +117,7 @@ func (d *decision) checkMovedSlots(slots []placement.Node, profiles ...erasure.P
 	return d.checkFailureDomain(d.Profile, slots, min(d.Map.FailureDomain, d.Map.GetToleratedDomain(&d.Volume)))
 }
 
-func (d *decision) beginMove(purpose metadata.MovePurpose, slots []placement.Node) Step {
+func (d *decision) beginMove(purpose volumemeta.MovePurpose, slots []placement.Node) Step {
 	step := d.beginRelocation(shard.ClientUse, slots)
 	if step.Action != Begin {
 		return step
@@ -127,24 +127,24 @@ func (d *decision) beginMove(purpose metadata.MovePurpose, slots []placement.Nod
 }
 
 // isMoveObsolete is true once the request for a move is withdrawn, or one of its targets has left service.
-func (d *decision) isMoveObsolete(operation *metadata.Operation) bool {
+func (d *decision) isMoveObsolete(operation *volumemeta.Operation) bool {
 	isRequested := d.Map.Rebalance.IsRunning()
-	if operation.Move == metadata.DrainMove {
-		isRequested = slices.ContainsFunc(d.Shards, func(entry metadata.Shard) bool {
+	if operation.Move == volumemeta.DrainMove {
+		isRequested = slices.ContainsFunc(d.Shards, func(entry volumemeta.Shard) bool {
 			return d.isDraining(entry) && !slices.Contains(operation.Kept, entry.Number)
-		}) || slices.ContainsFunc(d.listUnreplacedParity(), func(entry metadata.Shard) bool { return containsRole(operation.Pending, entry) })
+		}) || slices.ContainsFunc(d.listUnreplacedParity(), func(entry volumemeta.Shard) bool { return containsRole(operation.Pending, entry) })
 	}
 	return !isRequested || slices.ContainsFunc(operation.Pending, d.isOutOfService)
 }
 
 // isPreempted reports whether a conversion or a move must make way for a repair, or a paused conversion for a drain.
-func (d *decision) isPreempted(operation *metadata.Operation) bool {
+func (d *decision) isPreempted(operation *volumemeta.Operation) bool {
 	return !operation.IsRepair() && d.decideRepair().Action != Wait || d.isPaused(operation) && d.decideDrain().Action != Wait
 }
 
 // GetToleranceWithout is GetFaultTolerance once the nodes for which isStopped holds have stopped. It does not count
 // on retiring shards, which may be deleted at any moment.
-func GetToleranceWithout(clusterMap *cluster.Map, state metadata.VolumeState, isStopped func(topology.NodeID) bool) int {
-	state.Shards, state.Retiring = filterShards(state.Shards, func(entry metadata.Shard) bool { return !isStopped(entry.Node) }), nil
+func GetToleranceWithout(clusterMap *cluster.Map, state volumemeta.VolumeState, isStopped func(topology.NodeID) bool) int {
+	state.Shards, state.Retiring = filterShards(state.Shards, func(entry volumemeta.Shard) bool { return !isStopped(entry.Node) }), nil
 	return GetFaultTolerance(clusterMap, state)
 }

@@ -12,7 +12,7 @@ import (
 	"restripe/internal/cluster"
 	"restripe/internal/control/planner"
 	"restripe/internal/erasure"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/placement"
 	"restripe/internal/shard"
 )
@@ -42,7 +42,7 @@ func (m *model) startRebalanceWorker() *worker {
 
 func (m *model) requireNoShardOn(node *modelNode) {
 	m.t.Helper()
-	require.False(m.t, slices.ContainsFunc(m.record.ListAllShards(), func(entry metadata.Shard) bool { return entry.Node == node.ID }), node.Name)
+	require.False(m.t, slices.ContainsFunc(m.record.ListAllShards(), func(entry volumemeta.Shard) bool { return entry.Node == node.ID }), node.Name)
 }
 
 func newMoveModel(t *testing.T, profile erasure.Profile, nodeCount, rackCount int) *model {
@@ -167,7 +167,7 @@ func TestRepairPreemptsDrainAndMayUseDrainingNode(t *testing.T) {
 	m.syncMaps(cluster.NodeDown)
 	m.runThrough(planner.Build)
 	m.corruptChunks(m.record.Shards[1], m.liveRows)
-	m.record.MarkDamage(m.record.Shards[1].Number, metadata.Incomplete)
+	m.record.MarkDamage(m.record.Shards[1].Number, volumemeta.Incomplete)
 	require.Equal(t, planner.Abort, m.decideStep().Action)
 	m.checkConvergence(wideProfile)
 	m.requireNoShardOn(draining)
@@ -229,7 +229,7 @@ func TestRebalanceConvergesWithinCohorts(t *testing.T) {
 	m.nodes[oldNodeCount].CapacityBytes /= 2
 	m.setRebalance(true)
 	m.syncMaps(cluster.NodeDown)
-	states := make([]metadata.VolumeState, volumeCount)
+	states := make([]volumemeta.VolumeState, volumeCount)
 	for index := range states {
 		states[index] = m.readVolumeState()
 		states[index].Volume = m.record.CloneVolume()

@@ -7,7 +7,7 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/erasure"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/placement"
 	"restripe/internal/shard"
 )
@@ -15,20 +15,20 @@ import (
 // hasFailedTarget is false for a target that has only restarted: an audit precedes the commit. It is false too for
 // one that is down, so that the work on it is kept until it is lost, unless a repair cannot wait for it.
 // Only a repair goes on with a draining target that has no slot of the volume.
-func (d *decision) hasFailedTarget(operation *metadata.Operation) bool {
-	return slices.ContainsFunc(operation.Pending, func(entry metadata.Shard) bool {
-		hasSlot := slices.ContainsFunc(d.Shards, func(current metadata.Shard) bool { return current.Node == entry.Node })
-		return d.isDraining(entry) && !hasSlot && !operation.IsRepair() || entry.Damage != metadata.Intact || d.WriteFailures[entry.Node] != "" ||
+func (d *decision) hasFailedTarget(operation *volumemeta.Operation) bool {
+	return slices.ContainsFunc(operation.Pending, func(entry volumemeta.Shard) bool {
+		hasSlot := slices.ContainsFunc(d.Shards, func(current volumemeta.Shard) bool { return current.Node == entry.Node })
+		return d.isDraining(entry) && !hasSlot && !operation.IsRepair() || entry.Damage != volumemeta.Intact || d.WriteFailures[entry.Node] != "" ||
 			d.Map.Nodes[entry.Node].GetShardState().NeedsRebuild() || !d.isUp(entry) && operation.Class == qos.ClassRepair && !d.canWaitForTarget(entry)
 	})
 }
 
 // canWaitForTarget is false for a node in maintenance, which never becomes lost, and if the next loss would be fatal.
-func (d *decision) canWaitForTarget(entry metadata.Shard) bool {
+func (d *decision) canWaitForTarget(entry volumemeta.Shard) bool {
 	return !d.isInMaintenance(entry) && GetFaultTolerance(d.Map, d.VolumeState) >= 1
 }
 
-func (d *decision) isObsolete(operation *metadata.Operation) bool {
+func (d *decision) isObsolete(operation *volumemeta.Operation) bool {
 	if operation.IsMove() {
 		return d.isMoveObsolete(operation)
 	}
@@ -36,7 +36,7 @@ func (d *decision) isObsolete(operation *metadata.Operation) bool {
 }
 
 // isUseless is false for a conversion whose failed targets are all lost and about to be repaired; see replaceLostTargets.
-func (d *decision) isUseless(operation *metadata.Operation) bool {
+func (d *decision) isUseless(operation *volumemeta.Operation) bool {
 	if d.isObsolete(operation) {
 		return true
 	}
@@ -44,7 +44,7 @@ func (d *decision) isUseless(operation *metadata.Operation) bool {
 		return false
 	}
 	survivors := *operation
-	survivors.Pending = filterShards(operation.Pending, func(entry metadata.Shard) bool { return !d.Map.Nodes[entry.Node].GetShardState().NeedsRebuild() })
+	survivors.Pending = filterShards(operation.Pending, func(entry volumemeta.Shard) bool { return !d.Map.Nodes[entry.Node].GetShardState().NeedsRebuild() })
 	return operation.Class != qos.ClassConversion || d.hasFailedTarget(&survivors) || d.decideRepair().Action == Wait
 }
 
@@ -70,7 +70,7 @@ func (d *decision) decideAbort() Step {
 
 // blocksOtherRepair reports whether a repair has lost too many sources to continue, while other shards of the volume, as in
 // another stripe, could be repaired without it.
-func (d *decision) blocksOtherRepair(operation *metadata.Operation) bool {
+func (d *decision) blocksOtherRepair(operation *volumemeta.Operation) bool {
 	if operation.IsBuilt || !MaySkipBlocks(&d.Volume, d.Map) || d.checkSources(operation).Reason == "" {
 		return false
 	}
@@ -81,7 +81,7 @@ func (d *decision) blocksOtherRepair(operation *metadata.Operation) bool {
 
 // abortOperation returns the record without its operation. With maySuspend, a conversion keeps what it has built,
 // of which its builders may know more than the record.
-func (d *decision) abortOperation(maySuspend bool) metadata.Volume {
+func (d *decision) abortOperation(maySuspend bool) volumemeta.Volume {
 	next := d.CloneVolume()
 	if maySuspend && d.Operation.Class == qos.ClassConversion && len(d.Operation.Pending) > 0 {
 		next.Suspended = next.Operation
@@ -103,7 +103,7 @@ func (d *decision) checkConversionHold() Step {
 }
 
 // isPaused reports whether operation, which may be nil, is a conversion that checkConversionHold stops.
-func (d *decision) isPaused(operation *metadata.Operation) bool {
+func (d *decision) isPaused(operation *volumemeta.Operation) bool {
 	return operation != nil && operation.Class == qos.ClassConversion && d.checkConversionHold().Reason != ""
 }
 
@@ -120,12 +120,12 @@ func (d *decision) decideDiscard() Step {
 // replaceLostTargets follows the beginning of any other operation than a conversion. It moves each lost target of the
 // suspended conversion to the node on which a repair rebuilds its slot. The repair reads every input of that target in
 // any case, so it builds the target too, and what the conversion has built on the other nodes stays valid.
-func (d *decision) replaceLostTargets(next *metadata.Volume, slots []placement.Node) {
+func (d *decision) replaceLostTargets(next *volumemeta.Volume, slots []placement.Node) {
 	if next.Suspended == nil {
 		return
 	}
 	for index, entry := range next.Suspended.Pending {
-		if entry.Replacement != metadata.UnbuiltReplacement && !d.Map.Nodes[entry.Node].GetShardState().NeedsRebuild() {
+		if entry.Replacement != volumemeta.UnbuiltReplacement && !d.Map.Nodes[entry.Node].GetShardState().NeedsRebuild() {
 			continue
 		}
 		slot := d.Code.GetSlot(entry.Role)
@@ -134,14 +134,14 @@ func (d *decision) replaceLostTargets(next *metadata.Volume, slots []placement.N
 			return
 		}
 		node := topology.NodeID(slots[slot].ID)
-		if !slices.ContainsFunc(next.Operation.Pending, func(pending metadata.Shard) bool { return pending.Node == node }) ||
+		if !slices.ContainsFunc(next.Operation.Pending, func(pending volumemeta.Shard) bool { return pending.Node == node }) ||
 			d.Map.Nodes[node].GetFreeBytes(shard.GrowthUse) < d.getSlotBytes(slot, d.Profile, next.Suspended.Profile) {
 			next.Suspended = nil
 			return
 		}
 		next.Suspended.BuildNumber = next.Suspended.GetBuildNumber()
 		next.Suspended.Pending[index] = d.newPendingShard(next, entry.Role, node)
-		next.Suspended.Pending[index].Replacement = metadata.UnbuiltReplacement
+		next.Suspended.Pending[index].Replacement = volumemeta.UnbuiltReplacement
 	}
 }
 
@@ -160,10 +160,10 @@ func (d *decision) getSlotBytes(slot int, profiles ...erasure.Profile) int64 {
 
 // resumeConversion gives the new operation of next the shards and the progress of the suspended one, if both
 // build the same roles on the same nodes. Otherwise the suspended shards are dropped.
-func resumeConversion(next *metadata.Volume) {
+func resumeConversion(next *volumemeta.Volume) {
 	operation, suspended := next.Operation, next.Suspended
-	isSameTarget := func(a, b metadata.Shard) bool {
-		return a.Role == b.Role && a.Node == b.Node && b.Replacement != metadata.UnbuiltReplacement
+	isSameTarget := func(a, b volumemeta.Shard) bool {
+		return a.Role == b.Role && a.Node == b.Node && b.Replacement != volumemeta.UnbuiltReplacement
 	}
 	if suspended != nil && slices.EqualFunc(operation.Pending, suspended.Pending, isSameTarget) {
 		operation.Pending, operation.NextBlock, operation.IsBuilt = suspended.Pending, suspended.NextBlock, suspended.IsBuilt
@@ -180,7 +180,7 @@ func (d *decision) decideProgress() Step {
 	if d.isPaused(operation) {
 		return d.checkConversionHold()
 	}
-	if index := slices.IndexFunc(operation.Pending, func(entry metadata.Shard) bool { return !d.isUp(entry) }); index >= 0 {
+	if index := slices.IndexFunc(operation.Pending, func(entry volumemeta.Shard) bool { return !d.isUp(entry) }); index >= 0 {
 		return newWait("node %s is down", d.getNodeName(operation.Pending[index].Node))
 	}
 	if !operation.IsBuilt {
@@ -203,13 +203,13 @@ func (d *decision) decideProgress() Step {
 
 // checkSources returns a Wait if the pending shards cannot be built now. A conversion or a move also waits for a node
 // that is down if it would move more bytes without it. That node returns, or it is gone after the repair delay.
-func (d *decision) checkSources(operation *metadata.Operation) Step {
+func (d *decision) checkSources(operation *volumemeta.Operation) Step {
 	// With every data shard at hand a plan exists, and finding it would be most of a decision's cost.
-	if !d.ContainsShard(func(entry metadata.Shard) bool { return !d.isUp(entry) || entry.Damage != metadata.Intact }) {
+	if !d.ContainsShard(func(entry volumemeta.Shard) bool { return !d.isUp(entry) || entry.Damage != volumemeta.Intact }) {
 		return Step{}
 	}
 	usable := listUsableSources(&d.Volume, d.Map)
-	index := slices.IndexFunc(usable, func(entry metadata.Shard) bool { return !d.isUp(entry) })
+	index := slices.IndexFunc(usable, func(entry volumemeta.Shard) bool { return !d.isUp(entry) })
 	plan, err := d.planBuild(operation, filterShards(usable, d.isUp))
 	if err != nil {
 		if operation.IsRepair() && (d.Usage.GetMaxUsedSlots() == 0 || index < 0 && d.mayRepairNarrowRows(operation, usable) || d.mayReadExcludedNodes(operation)) {
@@ -226,13 +226,13 @@ func (d *decision) checkSources(operation *metadata.Operation) Step {
 }
 
 // listUsableSources includes the shards of nodes that are only down.
-func listUsableSources(volume *metadata.Volume, clusterMap *cluster.Map) []metadata.Shard {
-	return filterShards(volume.ListCommittedShards(), func(entry metadata.Shard) bool {
-		return !clusterMap.Nodes[entry.Node].GetShardState().NeedsRebuild() && entry.Damage != metadata.Inconsistent
+func listUsableSources(volume *volumemeta.Volume, clusterMap *cluster.Map) []volumemeta.Shard {
+	return filterShards(volume.ListCommittedShards(), func(entry volumemeta.Shard) bool {
+		return !clusterMap.Nodes[entry.Node].GetShardState().NeedsRebuild() && entry.Damage != volumemeta.Inconsistent
 	})
 }
 
-func (d *decision) planBuild(operation *metadata.Operation, sources []metadata.Shard) (*erasure.Plan, error) {
+func (d *decision) planBuild(operation *volumemeta.Operation, sources []volumemeta.Shard) (*erasure.Plan, error) {
 	return erasure.NewPlan(erasure.Request{
 		Sources: newPlanShards(sources), Targets: newPlanShards(operation.Pending),
 		UsedSlots: max(1, d.Usage.GetMaxUsedSlots()), Reencode: operation.Reencode,

@@ -8,7 +8,7 @@ import (
 	"restripe/internal/cluster"
 	"restripe/internal/control/planner"
 	"restripe/internal/erasure"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 )
 
 func TestRepairThatLostItsSourcesYieldsToAnotherStripe(t *testing.T) {
@@ -46,7 +46,7 @@ func TestUnbuildableInconsistentParityDoesNotBlockAnotherStripe(t *testing.T) {
 		m := newModel(t, modelOptions{basis: basis, profile: narrowProfile, nodeCount: 24, rackCount: 24})
 		m.record.IsSealed = true
 		m.runUntil(planner.Wait)
-		m.record.Shards[dataSlotCount].Damage = metadata.Inconsistent
+		m.record.Shards[dataSlotCount].Damage = volumemeta.Inconsistent
 		for _, slot := range []int{3, 4, 5, 6} {
 			m.crashNode(m.getSlotNode(slot))
 		}

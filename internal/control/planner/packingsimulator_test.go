@@ -16,6 +16,7 @@ import (
 	"restripe/internal/cluster/redundancy"
 	"restripe/internal/control/planner"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/shard"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/routing"
@@ -54,21 +55,21 @@ type packingSimulator struct {
 type tabletVolume struct {
 	*simulator
 	id     shard.VolumeID
-	kind   metadata.VolumeKind
+	kind   volumemeta.VolumeKind
 	events []func()
 }
 
 // packingMove has reserved the row of its members' new extents in destination, whose committed shards were targets.
 type packingMove struct {
-	metadata.Move
+	volumemeta.Move
 	destination            *tabletVolume
-	targets                []metadata.Shard
+	targets                []volumemeta.Shard
 	isWritten, isCommitted bool
 }
 
 // slowReader keeps the extent that it has looked up, and has a pin on its content if pin.Pin is not 0.
 type slowReader struct {
-	extent      metadata.Extent
+	extent      shard.Extent
 	lookupEvent int
 	pin         metadata.PinRequest
 }
@@ -85,7 +86,7 @@ func TestSimulationWithPacking(t *testing.T) {
 	runSeeds(t, expectedEvents, func(t *testing.T, seed uint64) map[string]int {
 		p := &packingSimulator{t: t, random: rand.New(rand.NewPCG(seed, 2)), contents: map[string]metadata.ContentID{}, eventCounts: map[string]int{}}
 		p.leader, p.router = tablettest.StartLeaderWithRouter(t, func(host *tablet.Host) {
-			metadata.RegisterHandlers(host, func(volume *metadata.Volume, extent metadata.Extent) (isGone bool, mayRecover bool) {
+			metadata.RegisterHandlers(host, func(volume *volumemeta.Volume, extent shard.Extent) (isGone bool, mayRecover bool) {
 				return redundancy.IsExtentLost(new(cluster.Map), volume, extent)
 			}, nil)
 		})
@@ -112,7 +113,7 @@ func callTablet[Request, Response any](p *packingSimulator, method tablet.Method
 }
 
 func (p *packingSimulator) updateTablet(update func(*tablet.Transaction) error) error {
-	return metadata.UpdateLocally(p.t.Context(), p.leader, "", update)
+	return tablet.UpdateLocally(p.t.Context(), p.leader, "", update)
 }
 
 func viewTablet[Result any](p *packingSimulator, read func(tablet.Reader) (Result, error)) Result {
@@ -130,7 +131,7 @@ func (p *packingSimulator) getVolume(id shard.VolumeID) *tabletVolume {
 }
 
 // reserveRow returns the next block of an open volume of kind. The first rows of a new volume's model stay unregistered.
-func (p *packingSimulator) reserveRow(kind metadata.VolumeKind, usedSlots int) (*tabletVolume, int64) {
+func (p *packingSimulator) reserveRow(kind volumemeta.VolumeKind, usedSlots int) (*tabletVolume, int64) {
 	index := slices.IndexFunc(p.volumes, func(volume *tabletVolume) bool {
 		return volume.kind == kind && !volume.record.IsSealed && len(volume.usedSlots) < maxVolumeRowCount
 	})
@@ -138,9 +139,9 @@ func (p *packingSimulator) reserveRow(kind metadata.VolumeKind, usedSlots int) (
 		volume := &tabletVolume{simulator: newSimulator(p.t, p.random.Uint64N(math.MaxInt32)), kind: kind}
 		volume.liveRows, volume.eventCounts, volume.events = 0, p.eventCounts, volume.listEvents(func() {})
 		require.NoError(p.t, p.updateTablet(func(transaction *tablet.Transaction) error {
-			record := metadata.Volume{Code: volume.record.Code, Kind: kind}
-			allocation, err := metadata.CreateVolume(transaction, p.leader.GetID(), 0, &record, maxVolumeRowCount)
-			metadata.ReserveBlocks(transaction, record.ID, allocation, maxVolumeRowCount)
+			record := volumemeta.Volume{Code: volume.record.Code, Kind: kind}
+			allocation, err := volumemeta.CreateVolume(transaction, p.leader.GetID(), 0, &record, maxVolumeRowCount)
+			volumemeta.ReserveBlocks(transaction, record.ID, allocation, maxVolumeRowCount)
 			volume.id = record.ID
 			return err
 		}))
@@ -152,8 +153,8 @@ func (p *packingSimulator) reserveRow(kind metadata.VolumeKind, usedSlots int) (
 }
 
 // writeChunksOfRow reports whether every one of targets has stored its chunk.
-func (volume *tabletVolume) writeChunksOfRow(targets []metadata.Shard, block int64) bool {
-	return !slices.ContainsFunc(targets, func(entry metadata.Shard) bool { return !volume.writeChunks(entry, 1<<block) })
+func (volume *tabletVolume) writeChunksOfRow(targets []volumemeta.Shard, block int64) bool {
+	return !slices.ContainsFunc(targets, func(entry volumemeta.Shard) bool { return !volume.writeChunks(entry, 1<<block) })
 }
 
 func (p *packingSimulator) advanceVolume() {
@@ -167,31 +168,31 @@ func (p *packingSimulator) advanceVolume() {
 // commitVolumeSteps copies a seal, the punches and a deletion from the volume's model to the tablet.
 func (p *packingSimulator) commitVolumeSteps(volume *tabletVolume) {
 	require.NoError(p.t, p.updateTablet(func(transaction *tablet.Transaction) error {
-		current, err := metadata.ReadVolume(transaction, volume.id)
+		current, err := volumemeta.ReadVolume(transaction, volume.id)
 		if err != nil {
 			return err
 		}
 		if volume.isDeleted {
-			return metadata.SwapVolume(transaction, current, nil)
+			return volumemeta.SwapVolume(transaction, current, nil)
 		}
-		freed, err := metadata.ListFreedRows(transaction, volume.id, maxVolumeRowCount)
-		metadata.RemoveFreedRows(transaction, volume.id, slices.DeleteFunc(freed, func(row shard.Range) bool { return volume.freedRows&(1<<row.Start) != 0 }))
+		freed, err := volumemeta.ListFreedRows(transaction, volume.id, maxVolumeRowCount)
+		volumemeta.RemoveFreedRows(transaction, volume.id, slices.DeleteFunc(freed, func(row shard.Range) bool { return volume.freedRows&(1<<row.Start) != 0 }))
 		if err != nil || current.IsSealed == volume.record.IsSealed {
 			return err
 		}
 		next := current.CloneVolume()
 		next.IsSealed = true
-		return metadata.SwapVolume(transaction, current, &next)
+		return volumemeta.SwapVolume(transaction, current, &next)
 	}))
 }
 
 // loadRows copies the live and freed rows from the tablet to the models, and checks all that clients can read.
 func (p *packingSimulator) loadRows() {
 	for _, volume := range p.listExistingVolumes() {
-		usage := viewTablet(p, func(reader tablet.Reader) (metadata.Usage, error) {
-			live, liveErr := metadata.ListLiveRows(reader, volume.id, 0, maxVolumeRowCount)
-			freed, freedErr := metadata.ListFreedRows(reader, volume.id, maxVolumeRowCount)
-			state, stateErr := metadata.ReadVolumeState(reader, volume.id)
+		usage := viewTablet(p, func(reader tablet.Reader) (volumemeta.Usage, error) {
+			live, liveErr := volumemeta.ListLiveRows(reader, volume.id, 0, maxVolumeRowCount)
+			freed, freedErr := volumemeta.ListFreedRows(reader, volume.id, maxVolumeRowCount)
+			state, stateErr := volumemeta.ReadVolumeState(reader, volume.id)
 			volume.liveRows, volume.freedRows = 0, newRowSet(freed)
 			for _, ranges := range live.Rows {
 				volume.liveRows |= newRowSet(ranges)
@@ -217,12 +218,12 @@ func newRowSet(ranges shard.Ranges) (rows rowSet) {
 }
 
 // isReadable relies on checkRows, by which every live row stays decodable.
-func (p *packingSimulator) isReadable(extent metadata.Extent) bool {
+func (p *packingSimulator) isReadable(extent shard.Extent) bool {
 	return p.getVolume(extent.Volume).liveRows&(1<<extent.Block) != 0
 }
 
-func (p *packingSimulator) lookUpExtent(content metadata.ContentID) metadata.Extent {
-	return viewTablet(p, func(reader tablet.Reader) (extent metadata.Extent, err error) {
+func (p *packingSimulator) lookUpExtent(content metadata.ContentID) shard.Extent {
+	return viewTablet(p, func(reader tablet.Reader) (extent shard.Extent, err error) {
 		err = metadata.VisitLocalPieces(reader, metadata.Object{Content: content, Size: 1}, func(piece metadata.Piece) error {
 			extent = piece.Extent
 			return nil
@@ -250,14 +251,14 @@ func (p *packingSimulator) checkReaders() {
 func (p *packingSimulator) pickKey() string { return fmt.Sprint(p.random.IntN(packingKeyCount)) }
 
 func (p *packingSimulator) putObject() {
-	volume, block := p.reserveRow(metadata.StagingVolume, 1)
+	volume, block := p.reserveRow(volumemeta.StagingVolume, 1)
 	if !volume.writeChunksOfRow(volume.record.Shards, block) {
 		return
 	}
 	length := 1 + p.random.Int64N(shard.BlockSize)
 	address := metadata.ContentAddress{ObjectAddress: metadata.ObjectAddress{Key: p.pickKey()}, Content: metadata.NewContentID()}
 	callTablet(p, metadata.CommitObject, metadata.CommitObjectRequest{
-		BodyRequest: metadata.BodyRequest{ContentAddress: address, Extent: &metadata.Extent{Volume: volume.id, Block: block, Length: length}, EndOffset: length},
+		BodyRequest: metadata.BodyRequest{ContentAddress: address, Extent: &shard.Extent{Volume: volume.id, Block: block, Length: length}, EndOffset: length},
 		Object:      metadata.Object{Content: address.Content, Size: length},
 	})
 	p.contents[address.Key] = address.Content
@@ -305,15 +306,15 @@ func (p *packingSimulator) releasePin() {
 	}
 }
 
-func (p *packingSimulator) listMembers(volume *tabletVolume) []metadata.Member {
-	return viewTablet(p, func(reader tablet.Reader) (metadata.MemberPage, error) {
-		return metadata.ListMembers(reader, metadata.MemberQuery{Volume: volume.id, Limit: math.MaxInt})
+func (p *packingSimulator) listMembers(volume *tabletVolume) []volumemeta.Member {
+	return viewTablet(p, func(reader tablet.Reader) (volumemeta.MemberPage, error) {
+		return volumemeta.ListMembers(reader, volumemeta.MemberQuery{Volume: volume.id, Limit: math.MaxInt})
 	}).Members
 }
 
 // beginMove selects members of any volumes, also those that another move has selected, as after a change of the leader.
 func (p *packingSimulator) beginMove() {
-	var members []metadata.Member
+	var members []volumemeta.Member
 	for _, volume := range p.listExistingVolumes() {
 		members = append(members, p.listMembers(volume)...)
 	}
@@ -323,17 +324,17 @@ func (p *packingSimulator) beginMove() {
 	}
 }
 
-func (p *packingSimulator) planMove(members []metadata.Member) *packingMove {
+func (p *packingSimulator) planMove(members []volumemeta.Member) *packingMove {
 	var planned []shard.Member
 	for _, member := range members {
 		planned = append(planned, shard.Member{Key: member.Key, Length: member.Extent.Length})
 	}
 	index, err := shard.PlanMovedRow(planned, dataSlotCount, shard.BlockSize)
 	require.NoError(p.t, err)
-	destination, block := p.reserveRow(metadata.PackedVolume, index.Shape.UsedSlots)
+	destination, block := p.reserveRow(volumemeta.PackedVolume, index.Shape.UsedSlots)
 	move := &packingMove{destination: destination, targets: slices.Clone(destination.record.Shards)}
 	for position, extent := range index.GetExtents(destination.id, block, nil) {
-		move.Members = append(move.Members, metadata.MovedMember{Member: members[position], NewExtent: extent})
+		move.Members = append(move.Members, volumemeta.MovedMember{Member: members[position], NewExtent: extent})
 	}
 	return move
 }
@@ -364,9 +365,9 @@ func (p *packingSimulator) advanceMove() {
 }
 
 func (p *packingSimulator) commitMove(move *packingMove) {
-	var result metadata.MoveResult
+	var result volumemeta.MoveResult
 	err := p.updateTablet(func(transaction *tablet.Transaction) (err error) {
-		result, err = metadata.CommitMove(transaction, move.Move)
+		result, err = volumemeta.CommitMove(transaction, move.Move)
 		return err
 	})
 	switch kind := errkind.GetKind(err); {
@@ -382,7 +383,7 @@ func (p *packingSimulator) commitMove(move *packingMove) {
 	p.loadRows()
 }
 
-func (p *packingSimulator) countMoveEvents(move *packingMove, result metadata.MoveResult) {
+func (p *packingSimulator) countMoveEvents(move *packingMove, result volumemeta.MoveResult) {
 	p.eventCounts["moved member"] += result.MovedCount
 	p.eventCounts["member dead from the start"] += len(move.Members) - result.MovedCount
 	if result.MovedCount == 0 {

@@ -10,7 +10,7 @@ import (
 	"restripe/internal/cluster"
 	"restripe/internal/control/planner"
 	"restripe/internal/erasure"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 )
 
 func TestRebalanceSkipsVolumeOfPausedMerge(t *testing.T) {
@@ -28,7 +28,7 @@ func (m *model) requireCompleteCode(profile erasure.Profile) {
 	m.t.Helper()
 	for row := range m.liveRows.iterateRows() {
 		for _, role := range m.record.Code.ListRoles(profile) {
-			isReadable := slices.ContainsFunc(m.listReadableChunks(row), func(entry metadata.Shard) bool { return entry.Role == role })
+			isReadable := slices.ContainsFunc(m.listReadableChunks(row), func(entry volumemeta.Shard) bool { return entry.Role == role })
 			require.True(m.t, isReadable || !role.IsStored(m.usedSlots[row]), "row %d lacks chunk %s", row, role)
 		}
 	}

@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/control/planner"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 )
 
 func TestScrubFindsDamageInParityThatIsBeingBuilt(t *testing.T) {
@@ -19,7 +19,7 @@ func TestScrubFindsDamageInParityThatIsBeingBuilt(t *testing.T) {
 	w.step = planner.Decide(w.state, w.environment)
 	require.Equal(t, planner.Scrub, w.step.Action)
 	w.runRemainingPhases()
-	require.Equal(t, metadata.Incomplete, m.record.Operation.Pending[0].Damage)
-	require.Equal(t, metadata.Intact, m.record.Operation.Pending[1].Damage)
+	require.Equal(t, volumemeta.Incomplete, m.record.Operation.Pending[0].Damage)
+	require.Equal(t, volumemeta.Intact, m.record.Operation.Pending[1].Damage)
 	m.checkConvergence(wideProfile)
 }

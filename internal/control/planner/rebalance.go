@@ -8,7 +8,7 @@ import (
 	"restripe/internal/base/qos"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/placement"
 )
 
@@ -83,7 +83,7 @@ func (rebalancer *Rebalancer) addBytes(id topology.NodeID, byteCount int64) {
 
 // PlanMove returns the step that begins the volume's move and the bytes that it copies. The step is a Wait with a reason
 // if the volume cannot move yet, and one without if it need not move. A shared volume first returns to its primary cohort.
-func (rebalancer *Rebalancer) PlanMove(state metadata.VolumeState) (step Step, movedBytes int64) {
+func (rebalancer *Rebalancer) PlanMove(state volumemeta.VolumeState) (step Step, movedBytes int64) {
 	d := &decision{Environment: rebalancer.environment, VolumeState: state}
 	// The shards that a move replaces could be deleted only together with the parity that the pause holds.
 	if d.RetiringProfile != nil && d.Map.IsVolumePaused(&d.Volume) {
@@ -150,7 +150,7 @@ func (d *decision) beginRebalanceMove(slots []placement.Node) Step {
 	if d.Operation != nil || d.Suspended != nil && !d.isPaused(d.Suspended) || d.hasShardsToRetire() {
 		return newWait("an earlier operation has not finished")
 	}
-	return d.beginMove(metadata.RebalanceMove, slots)
+	return d.beginMove(volumemeta.RebalanceMove, slots)
 }
 
 // selectTarget returns the emptiest node of the same cohort that should take a slot of byteCount, or 0.

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 )
 
 // decideWithUnscrubbedShards returns the step of rule. Retiring shards that have missed a scrub are normally built again, and
@@ -12,7 +12,7 @@ import (
 // mark, so that decideRetire runs a whole scrub before it drops the shards that they replace.
 func (d *decision) decideWithUnscrubbedShards(rule func(*decision) Step) Step {
 	step := rule(d)
-	if step.Action != Wait || !slices.ContainsFunc(d.Retiring, func(entry metadata.Shard) bool { return entry.HasMissedScrub }) {
+	if step.Action != Wait || !slices.ContainsFunc(d.Retiring, func(entry volumemeta.Shard) bool { return entry.HasMissedScrub }) {
 		return step
 	}
 	unverified := *d

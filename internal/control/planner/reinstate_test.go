@@ -7,7 +7,7 @@ import (
 
 	"restripe/internal/cluster"
 	"restripe/internal/control/planner"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 )
 
 // A scrub covers only the current shards, so its mark must not vouch for a retiring one.
@@ -18,7 +18,7 @@ func TestReversalRebuildsRetiringParityThatMissedAScrub(t *testing.T) {
 	for _, entry := range m.record.Shards {
 		findings[entry.Number] = planner.Confirmed
 	}
-	m.record.Volume = *planner.ApplyScrub(&m.record.Volume, m.getEnvironment(), findings, metadata.RowBatch{IsLast: true})
+	m.record.Volume = *planner.ApplyScrub(&m.record.Volume, m.getEnvironment(), findings, volumemeta.RowBatch{IsLast: true})
 	m.convertTo(narrowProfile)
 	m.checkConvergence(narrowProfile)
 	for _, entry := range retiring {
@@ -32,7 +32,7 @@ func (m *model) fillNodesAfterScrub() {
 	for _, entry := range m.record.Shards {
 		findings[entry.Number] = planner.Confirmed
 	}
-	m.record.Volume = *planner.ApplyScrub(&m.record.Volume, m.getEnvironment(), findings, metadata.RowBatch{IsLast: true})
+	m.record.Volume = *planner.ApplyScrub(&m.record.Volume, m.getEnvironment(), findings, volumemeta.RowBatch{IsLast: true})
 	for _, node := range m.nodes {
 		node.setFreeBytes(0)
 	}

@@ -6,7 +6,7 @@ import (
 	"restripe/internal/base/errkind"
 	"restripe/internal/cluster"
 	"restripe/internal/erasure"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/placement"
 )
 
@@ -21,11 +21,11 @@ type domainID struct {
 
 // CheckRelease returns a Conflict error if the shards that volume lists, and next does not, violate the release rule.
 // next is nil for the deletion of a volume without live rows.
-func CheckRelease(clusterMap *cluster.Map, volume, next *metadata.Volume) error {
+func CheckRelease(clusterMap *cluster.Map, volume, next *volumemeta.Volume) error {
 	if next == nil {
 		return nil
 	}
-	isDropped := func(entry metadata.Shard) bool { return !next.HasShard(entry.Number) }
+	isDropped := func(entry volumemeta.Shard) bool { return !next.HasShard(entry.Number) }
 	dropped := filterShards(volume.ListCommittedShards(), isDropped)
 	if len(dropped) == 0 {
 		return nil
@@ -45,17 +45,17 @@ func CheckRelease(clusterMap *cluster.Map, volume, next *metadata.Volume) error 
 
 // listDisplacedShards returns the retiring shards that stay although the current layout is complete: those that
 // CheckRelease requires, and listDisplacedByRepair. It releases the shards of draining nodes first.
-func listDisplacedShards(volume *metadata.Volume, clusterMap *cluster.Map) []metadata.Shard {
+func listDisplacedShards(volume *volumemeta.Volume, clusterMap *cluster.Map) []volumemeta.Shard {
 	if len(volume.Retiring) == 0 || clusterMap.SurvivesFailureDomain(volume) {
 		return nil
 	}
 	originals := listDisplacedByRepair(volume, clusterMap)
 	kept := filterRecoverableShards(clusterMap, volume.Retiring)
-	isPermanent := func(entry metadata.Shard) bool { return clusterMap.Nodes[entry.Node].IsPermanent() }
+	isPermanent := func(entry volumemeta.Shard) bool { return clusterMap.Nodes[entry.Node].IsPermanent() }
 	draining := slices.DeleteFunc(slices.Clone(kept), isPermanent)
 	for _, candidate := range slices.Concat(draining, filterShards(kept, isPermanent)) {
 		next := *volume
-		next.Retiring = filterShards(kept, func(entry metadata.Shard) bool { return entry != candidate })
+		next.Retiring = filterShards(kept, func(entry volumemeta.Shard) bool { return entry != candidate })
 		if !slices.Contains(originals, candidate) && CheckRelease(clusterMap, volume, &next) == nil {
 			kept = next.Retiring
 		}
@@ -64,21 +64,21 @@ func listDisplacedShards(volume *metadata.Volume, clusterMap *cluster.Map) []met
 }
 
 // filterRecoverableShards returns the intact shards whose nodes have not been removed.
-func filterRecoverableShards(clusterMap *cluster.Map, shards []metadata.Shard) []metadata.Shard {
-	return filterShards(shards, func(entry metadata.Shard) bool {
-		return entry.Damage == metadata.Intact && clusterMap.Nodes[entry.Node].State != cluster.NodeReplaced
+func filterRecoverableShards(clusterMap *cluster.Map, shards []volumemeta.Shard) []volumemeta.Shard {
+	return filterShards(shards, func(entry volumemeta.Shard) bool {
+		return entry.Damage == volumemeta.Intact && clusterMap.Nodes[entry.Node].State != cluster.NodeReplaced
 	})
 }
 
 // CanDecodeWithoutAnyRack reports whether shards decode every live row of a volume after the loss of any one rack.
-func CanDecodeWithoutAnyRack(clusterMap *cluster.Map, state *metadata.VolumeState, shards []metadata.Shard) bool {
+func CanDecodeWithoutAnyRack(clusterMap *cluster.Map, state *volumemeta.VolumeState, shards []volumemeta.Shard) bool {
 	usedSlots := max(1, state.Usage.GetMaxUsedSlots())
 	return len(shards) > 0 && len(listFatalDomains(clusterMap, usedSlots, shards, placement.RackDomain)) == 0
 }
 
 // listFatalDomains returns the domains of shards without which the others do not decode a row of usedSlots.
 func listFatalDomains(
-	clusterMap *cluster.Map, usedSlots int, shards []metadata.Shard, kind placement.Domain,
+	clusterMap *cluster.Map, usedSlots int, shards []volumemeta.Shard, kind placement.Domain,
 ) (fatal []domainID) {
 	shardCounts := map[domainID]int{}
 	for _, entry := range shards {
@@ -93,11 +93,11 @@ func listFatalDomains(
 	return fatal
 }
 
-func canDecodeWithoutDomain(clusterMap *cluster.Map, usedSlots int, shards []metadata.Shard, domain domainID) bool {
-	isOutside := func(entry metadata.Shard) bool { return getDomainID(clusterMap, entry, domain.kind) != domain }
+func canDecodeWithoutDomain(clusterMap *cluster.Map, usedSlots int, shards []volumemeta.Shard, domain domainID) bool {
+	isOutside := func(entry volumemeta.Shard) bool { return getDomainID(clusterMap, entry, domain.kind) != domain }
 	return erasure.GetFaultTolerance(newPlanShards(filterShards(shards, isOutside)), usedSlots) >= 0
 }
 
-func getDomainID(clusterMap *cluster.Map, entry metadata.Shard, kind placement.Domain) domainID {
+func getDomainID(clusterMap *cluster.Map, entry volumemeta.Shard, kind placement.Domain) domainID {
 	return domainID{kind, clusterMap.Nodes[entry.Node].GetPlacementNode().GetDomainName(kind)}
 }

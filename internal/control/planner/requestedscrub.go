@@ -4,12 +4,12 @@ import (
 	"slices"
 
 	"restripe/internal/base/qos"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 )
 
 // PreferRequestedScrub replaces the Begin or Build of a conversion by the scrub that an administrator has requested. It returns
 // any other step unchanged. The caller must have a worker for the scrub, so that neither waits for the other's whole backlog.
-func PreferRequestedScrub(state metadata.VolumeState, environment Environment, step Step) Step {
+func PreferRequestedScrub(state volumemeta.VolumeState, environment Environment, step Step) Step {
 	isRequested := state.Verified.Epoch < environment.Map.ScrubEpoch && !slices.Contains(environment.FailedActions, Scrub)
 	// A scrub disqualifies the retiring shards, which an operation may reinstate.
 	mayReinstate := state.Operation != nil && len(state.Retiring) > 0

@@ -10,7 +10,7 @@ import (
 	"restripe/internal/cluster"
 	"restripe/internal/control/planner"
 	"restripe/internal/erasure"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/placement"
 )
 
@@ -44,7 +44,7 @@ func (m *model) runAndRestore(change func()) {
 	if m.record.Profile != backup.Profile {
 		backup.RetiringProfile = new(m.record.Profile)
 	}
-	backup.Verified, backup.ShardCount = metadata.ScrubMark{}, firstRestoredShardNumber
+	backup.Verified, backup.ShardCount = volumemeta.ScrubMark{}, firstRestoredShardNumber
 	m.record.Volume = backup
 	config.Restore.Epoch, config.FailureDomain = 1, m.rootMap.FailureDomain
 	m.publishConfig(config)
@@ -80,13 +80,13 @@ func TestRestoredCopiesStayUntilTheVolumeIsRelocated(t *testing.T) {
 }
 
 func TestUndoneSplitIsRepeatedWithAnyPartOfItsParity(t *testing.T) {
-	for name, isMissing := range map[string]func(metadata.Shard) bool{
-		"all shards": func(metadata.Shard) bool { return false },
-		"no shards":  func(metadata.Shard) bool { return true },
-		"parity node down": func(entry metadata.Shard) bool {
+	for name, isMissing := range map[string]func(volumemeta.Shard) bool{
+		"all shards": func(volumemeta.Shard) bool { return false },
+		"no shards":  func(volumemeta.Shard) bool { return true },
+		"parity node down": func(entry volumemeta.Shard) bool {
 			return !entry.Role.IsData() && entry.Role.Index == 0
 		},
-		"partial parity without data": func(entry metadata.Shard) bool {
+		"partial parity without data": func(entry volumemeta.Shard) bool {
 			return entry.Role.IsData() || entry.Role.Index == 0
 		},
 	} {

@@ -5,7 +5,7 @@ import (
 
 	"restripe/internal/base/qos"
 	"restripe/internal/erasure"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/shard"
 )
 
@@ -101,7 +101,7 @@ func (d *decision) decideVerifiedConversion() Step {
 }
 
 // GetForcedScrubBytes returns about what the scrub reads that must precede the retirement of the volume's next conversion.
-func GetForcedScrubBytes(state metadata.VolumeState, environment Environment) int64 {
+func GetForcedScrubBytes(state volumemeta.VolumeState, environment Environment) int64 {
 	roles, targetRoles := state.Code.ListRoles(state.Profile), state.Code.ListRoles(environment.Map.GetTargetProfile(&state.Volume))
 	retiresParity := slices.ContainsFunc(roles, func(role erasure.Role) bool { return !slices.Contains(targetRoles, role) })
 	if !retiresParity || !(&decision{Environment: environment, VolumeState: state}).needsConversionScrub() {
@@ -120,7 +120,7 @@ func (d *decision) newScrubStep() Step {
 //
 // The first block finds an overwrite from the start of the file, and together with the median one any contiguous damage
 // of half of the blocks or more. Every shard has the first. The median goes to as many as maxSampleCount allows, data first.
-func SelectSamples(volume *metadata.Volume, expected []shard.Ranges) []shard.Ranges {
+func SelectSamples(volume *volumemeta.Volume, expected []shard.Ranges) []shard.Ranges {
 	samples := make([]shard.Ranges, len(expected))
 	for index, ranges := range expected {
 		if volume.RetiringProfile == nil || len(ranges) == 0 {

@@ -8,7 +8,7 @@ import (
 
 	"restripe/internal/control/planner"
 	"restripe/internal/erasure"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 )
 
 // Volumes that are created together are scrubbed once per 90% of the interval, and evenly over it.
@@ -33,7 +33,7 @@ func TestPeriodicScrubSchedule(t *testing.T) {
 			step := planner.Decide(m.readVolumeState(), planner.Environment{Map: m.cachedMap, Now: m.now})
 			if step.Action == planner.Scrub {
 				require.GreaterOrEqual(t, age, scrubInterval/10)
-				m.record.Verified = metadata.ScrubMark{Time: m.now}
+				m.record.Verified = volumemeta.ScrubMark{Time: m.now}
 				countsByTick[tickIndex]++
 			}
 		}

@@ -16,7 +16,7 @@ import (
 	"restripe/internal/cluster"
 	"restripe/internal/control/planner"
 	"restripe/internal/erasure"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 )
 
 const (
@@ -302,7 +302,7 @@ func (s *simulator) injectFault() {
 }
 
 // canInjectFault reports whether the node of entry may be faulty besides those that are.
-func (s *simulator) canInjectFault(entry metadata.Shard) bool {
+func (s *simulator) canInjectFault(entry volumemeta.Shard) bool {
 	faultyNodes := map[topology.NodeID]bool{entry.Node: true}
 	for _, other := range s.nodes {
 		if !other.isUp && !other.isReplaced {
@@ -383,7 +383,7 @@ func (s *simulator) recoverCluster() {
 			s.requireNoShardOn(node)
 		}
 		for number := range node.files {
-			isCurrent := slices.ContainsFunc(s.record.Shards, func(entry metadata.Shard) bool { return entry.Number == number && entry.Node == node.ID })
+			isCurrent := slices.ContainsFunc(s.record.Shards, func(entry volumemeta.Shard) bool { return entry.Number == number && entry.Node == node.ID })
 			require.True(s.t, isCurrent, "node %s keeps shard %d", node.Name, number)
 		}
 	}

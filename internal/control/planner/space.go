@@ -6,7 +6,7 @@ import (
 	"restripe/internal/base/qos"
 	"restripe/internal/base/topology"
 	"restripe/internal/erasure"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/shard"
 )
 
@@ -24,7 +24,7 @@ func (change SpaceChange) GetConversionUse() shard.SpaceUse {
 }
 
 // GetSpaceUse returns the limit that applies to the pending shards of operation on a node.
-func GetSpaceUse(state *metadata.VolumeState, operation *metadata.Operation, node topology.NodeID) shard.SpaceUse {
+func GetSpaceUse(state *volumemeta.VolumeState, operation *volumemeta.Operation, node topology.NodeID) shard.SpaceUse {
 	if operation.SpaceUse != nil {
 		return *operation.SpaceUse
 	}
@@ -47,7 +47,7 @@ func GetSpaceUse(state *metadata.VolumeState, operation *metadata.Operation, nod
 
 // ListSpaceChanges returns the change on each node if the volume is converted to target on its current slots. Parity
 // slots that target adds have no node yet, and are listed under the ID 0.
-func ListSpaceChanges(state *metadata.VolumeState, target erasure.Profile, isReencoded bool) map[topology.NodeID]SpaceChange {
+func ListSpaceChanges(state *volumemeta.VolumeState, target erasure.Profile, isReencoded bool) map[topology.NodeID]SpaceChange {
 	changes := map[topology.NodeID]SpaceChange{}
 	nodes := make([]topology.NodeID, state.Code.DataSlots+max(state.Profile.ParityCount, target.ParityCount))
 	copy(nodes, state.ListSlotNodes())

@@ -8,7 +8,7 @@ import (
 	"restripe/internal/cluster"
 	"restripe/internal/control/planner"
 	"restripe/internal/erasure"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 )
 
 // scrubAfterFailure runs the whole scrub that becomes due while action keeps failing.
@@ -35,7 +35,7 @@ func TestScrubRunsBesideAFailingMergeAndDoesNotCoverItsParity(t *testing.T) {
 
 func TestScrubBesideAnOperationDoesNotCoverTheShardThatItReinstates(t *testing.T) {
 	m := newMergedModel(t)
-	m.record.MarkDamage(m.record.Retiring[0].Number, metadata.Incomplete)
+	m.record.MarkDamage(m.record.Retiring[0].Number, volumemeta.Incomplete)
 	m.convertTo(narrowProfile)
 	m.runUntil(planner.Build)
 	m.scrubAfterFailure(planner.Build)
@@ -61,9 +61,9 @@ func TestScrubFindsDamageWhileAConversionWaitsForANodeInMaintenance(t *testing.T
 		m.corruptChunks(m.record.Shards[0], m.liveRows)
 		m.now = m.now.Add(2 * scrubInterval)
 		m.runThrough(planner.Scrub)
-		require.Equal(t, metadata.Incomplete, m.record.Shards[0].Damage)
+		require.Equal(t, volumemeta.Incomplete, m.record.Shards[0].Damage)
 		m.runThrough(planner.Commit)
-		require.Equal(t, metadata.Intact, m.record.Shards[0].Damage)
+		require.Equal(t, volumemeta.Intact, m.record.Shards[0].Damage)
 		m.runUntil(planner.Wait)
 	}
 }

@@ -8,7 +8,7 @@ import (
 	"restripe/internal/cluster"
 	"restripe/internal/config"
 	"restripe/internal/control/planner"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 )
 
 func (m *model) publishWaveState(state cluster.WaveState) {
@@ -45,7 +45,7 @@ func TestPausedConversionIsSuspendedForARetirement(t *testing.T) {
 	m.runThrough(planner.Begin)
 	m.publishWaveState(cluster.WavePaused)
 	m.requireWait("paused", false)
-	require.False(t, m.record.ContainsShard(func(entry metadata.Shard) bool { return entry.Node == drained.ID }))
+	require.False(t, m.record.ContainsShard(func(entry volumemeta.Shard) bool { return entry.Node == drained.ID }))
 }
 
 func TestMoveRetiresItsShardsBeforeAConversionBegins(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"restripe/internal/base/qos"
 	"restripe/internal/base/topology"
 	"restripe/internal/erasure"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/placement"
 )
 
@@ -21,14 +21,14 @@ func (d *decision) listStripeRoles(slot int) (roles []erasure.Role) {
 	return roles
 }
 
-func (d *decision) isStripeParity(entry metadata.Shard) bool {
+func (d *decision) isStripeParity(entry volumemeta.Shard) bool {
 	return int(entry.Role.Index) < d.Profile.ParityCount && slices.Contains(d.listStripeRoles(d.Code.GetSlot(entry.Role)), entry.Role)
 }
 
 // listStripeParity returns the healthy retiring parity of single stripes whose role no healthy current shard has.
-func (d *decision) listStripeParity() []metadata.Shard {
+func (d *decision) listStripeParity() []volumemeta.Shard {
 	healthy := filterShards(d.Shards, d.Map.IsShardHealthy)
-	return filterShards(d.Retiring, func(entry metadata.Shard) bool {
+	return filterShards(d.Retiring, func(entry volumemeta.Shard) bool {
 		return d.isStripeParity(entry) && !d.isUnhealthy(entry) && !containsRole(healthy, entry)
 	})
 }
@@ -52,12 +52,12 @@ func (d *decision) decideStripeParity() Step {
 // another slot does not count, because both would fail together.
 func (d *decision) listMissingStripeRoles(slot int) []erasure.Role {
 	nodes, sources := d.ListSlotNodes(), filterShards(listUsableSources(&d.Volume, d.Map), d.isUp)
-	existing := filterShards(d.ListCommittedShards(), func(entry metadata.Shard) bool {
+	existing := filterShards(d.ListCommittedShards(), func(entry volumemeta.Shard) bool {
 		return d.mayServeReads(entry) && (entry.Node == nodes[slot] || !slices.Contains(nodes, entry.Node))
 	})
 	return slices.DeleteFunc(d.listStripeRoles(slot), func(role erasure.Role) bool {
-		target := metadata.Shard{Role: role, Node: nodes[slot]}
-		return containsRole(existing, target) || !canBuildRows(sources, []metadata.Shard{target}, d.Usage.GetMaxUsedSlots())
+		target := volumemeta.Shard{Role: role, Node: nodes[slot]}
+		return containsRole(existing, target) || !canBuildRows(sources, []volumemeta.Shard{target}, d.Usage.GetMaxUsedSlots())
 	})
 }
 
@@ -68,13 +68,13 @@ func (d *decision) beginStripeParity(slot int) Step {
 		return Step{}
 	}
 	if d.Map.Nodes[node].GetShardState().NeedsRebuild() {
-		slots := d.assignSlots(d.listSlots(), filterShards(d.listStripeParity(), func(entry metadata.Shard) bool {
+		slots := d.assignSlots(d.listSlots(), filterShards(d.listStripeParity(), func(entry volumemeta.Shard) bool {
 			return !slices.Contains(d.ListSlotNodes(), entry.Node)
 		}))
 		slots[slot] = placement.Node{}
 		request := d.newPlacementRequest(qos.ClassRepair, d.Profile, slots)
 		request.Candidates = slices.DeleteFunc(request.Candidates, func(candidate placement.Node) bool {
-			return slices.ContainsFunc(d.Shards, func(entry metadata.Shard) bool { return uint64(entry.Node) == candidate.ID })
+			return slices.ContainsFunc(d.Shards, func(entry volumemeta.Shard) bool { return uint64(entry.Node) == candidate.ID })
 		})
 		aliasRepeatedNodes(&request)
 		placed, err := placement.PlaceSlots(request)
@@ -84,7 +84,7 @@ func (d *decision) beginStripeParity(slot int) Step {
 		node = topology.NodeID(placed[slot].ID)
 	}
 	next := d.CloneVolume()
-	next.Operation = &metadata.Operation{Class: qos.ClassRepair, Profile: d.Profile}
+	next.Operation = &volumemeta.Operation{Class: qos.ClassRepair, Profile: d.Profile}
 	for _, entry := range d.Shards {
 		next.Operation.Kept = append(next.Operation.Kept, entry.Number)
 	}
@@ -98,6 +98,6 @@ func (d *decision) beginStripeParity(slot int) Step {
 	return Step{Action: Begin, Class: qos.ClassRepair, Next: &next}
 }
 
-func (d *decision) mayServeReads(entry metadata.Shard) bool {
-	return entry.Damage == metadata.Intact && !d.Map.Nodes[entry.Node].GetShardState().NeedsRebuild()
+func (d *decision) mayServeReads(entry volumemeta.Shard) bool {
+	return entry.Damage == volumemeta.Intact && !d.Map.Nodes[entry.Node].GetShardState().NeedsRebuild()
 }

@@ -9,7 +9,7 @@ import (
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/redundancy"
 	"restripe/internal/erasure"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/shard"
 )
 
@@ -30,35 +30,35 @@ func (d *decision) requireDecodableBlocks() Step {
 
 // MaySkipBlocks reports whether the operation of volume may skip undecodable blocks. It first waits for a node that is
 // only down, because that node soon returns or is lost.
-func MaySkipBlocks(volume *metadata.Volume, clusterMap *cluster.Map) bool {
-	return volume.Operation.IsRepair() && !volume.ContainsShard(func(entry metadata.Shard) bool {
+func MaySkipBlocks(volume *volumemeta.Volume, clusterMap *cluster.Map) bool {
+	return volume.Operation.IsRepair() && !volume.ContainsShard(func(entry volumemeta.Shard) bool {
 		node := clusterMap.Nodes[entry.Node]
 		return node.GetShardState() == cluster.NodeDown && !node.IsInMaintenance()
 	})
 }
 
-func canBuildRows(sources, targets []metadata.Shard, usedSlots int) bool {
+func canBuildRows(sources, targets []volumemeta.Shard, usedSlots int) bool {
 	_, err := erasure.NewPlan(erasure.Request{Sources: newPlanShards(sources), Targets: newPlanShards(targets), UsedSlots: usedSlots})
 	return err == nil
 }
 
 // listUnbuildableShards returns the damaged current shards whose widest rows do not follow from the usable sources.
-func (d *decision) listUnbuildableShards() []metadata.Shard {
+func (d *decision) listUnbuildableShards() []volumemeta.Shard {
 	sources := listUsableSources(&d.Volume, d.Map)
-	return filterShards(d.Shards, func(entry metadata.Shard) bool {
-		return entry.Damage != metadata.Intact && !canBuildRows(sources, []metadata.Shard{entry}, d.Usage.GetMaxUsedSlots())
+	return filterShards(d.Shards, func(entry volumemeta.Shard) bool {
+		return entry.Damage != volumemeta.Intact && !canBuildRows(sources, []volumemeta.Shard{entry}, d.Usage.GetMaxUsedSlots())
 	})
 }
 
 // mayRepairNarrowRows reports whether a repair that cannot build the widest rows from sources restores a chunk of a narrower
 // one. Later repairs leave those wide rows to the slower Decode steps, so a lost slot that can be built in all rows,
 // as in another stripe, goes first.
-func (d *decision) mayRepairNarrowRows(operation *metadata.Operation, sources []metadata.Shard) bool {
+func (d *decision) mayRepairNarrowRows(operation *volumemeta.Operation, sources []volumemeta.Shard) bool {
 	if d.canBeginCompleteRepair(sources) {
 		return false
 	}
 	for usedSlots := range d.Usage.BlocksByUsedSlots {
-		isStored := func(entry metadata.Shard) bool { return entry.Role.IsStored(usedSlots) }
+		isStored := func(entry volumemeta.Shard) bool { return entry.Role.IsStored(usedSlots) }
 		if operation.Profile == d.Profile && slices.ContainsFunc(operation.Pending, isStored) && canBuildRows(sources, operation.Pending, usedSlots) {
 			return true
 		}
@@ -67,9 +67,9 @@ func (d *decision) mayRepairNarrowRows(operation *metadata.Operation, sources []
 }
 
 // canBeginCompleteRepair reports whether the volume has no operation, and a slot outside sources follows from them in all rows.
-func (d *decision) canBeginCompleteRepair(sources []metadata.Shard) bool {
-	for _, slot := range d.listSlotIndexes(func(entry metadata.Shard) bool { return !slices.Contains(sources, entry) }) {
-		targets := filterShards(d.Shards, func(entry metadata.Shard) bool { return d.Code.GetSlot(entry.Role) == slot })
+func (d *decision) canBeginCompleteRepair(sources []volumemeta.Shard) bool {
+	for _, slot := range d.listSlotIndexes(func(entry volumemeta.Shard) bool { return !slices.Contains(sources, entry) }) {
+		targets := filterShards(d.Shards, func(entry volumemeta.Shard) bool { return d.Code.GetSlot(entry.Role) == slot })
 		if d.Operation == nil && canBuildRows(sources, targets, d.Usage.GetMaxUsedSlots()) {
 			return true
 		}
@@ -79,7 +79,7 @@ func (d *decision) canBeginCompleteRepair(sources []metadata.Shard) bool {
 
 // SelectSkippedRows returns the blocks of those rows that the repair of volume cannot build, because too many whole shards
 // are gone. They must be committed as undecodable before a job omits them, since any leader may adopt that job's progress.
-func SelectSkippedRows(volume *metadata.Volume, clusterMap *cluster.Map, rows shard.RowSet) (skipped shard.Ranges) {
+func SelectSkippedRows(volume *volumemeta.Volume, clusterMap *cluster.Map, rows shard.RowSet) (skipped shard.Ranges) {
 	sources := listUsableSources(volume, clusterMap)
 	if !MaySkipBlocks(volume, clusterMap) || len(volume.ListCommittedShards())-len(sources) <= volume.Profile.ParityCount {
 		return nil
@@ -93,7 +93,7 @@ func SelectSkippedRows(volume *metadata.Volume, clusterMap *cluster.Map, rows sh
 }
 
 // SelectDecodeBlocks returns the blocks of the next Decode step, and none if the present sources have failed on all.
-func SelectDecodeBlocks(volume *metadata.Volume, clusterMap *cluster.Map) shard.Ranges {
+func SelectDecodeBlocks(volume *volumemeta.Volume, clusterMap *cluster.Map) shard.Ranges {
 	blocks, _ := redundancy.ListUntriedBlocks(clusterMap, volume).SplitAt(maxDecodeBlocks)
 	return blocks
 }
@@ -109,14 +109,14 @@ func (d *decision) decideDecode() Step {
 
 // ApplyDecode records that the shards of the step now hold all of SelectDecodeBlocks but undecodable. The other shards
 // may lack those blocks, so they need another audit.
-func ApplyDecode(volume *metadata.Volume, clusterMap *cluster.Map, shards []metadata.Shard, undecodable shard.Ranges) *metadata.Volume {
+func ApplyDecode(volume *volumemeta.Volume, clusterMap *cluster.Map, shards []volumemeta.Shard, undecodable shard.Ranges) *volumemeta.Volume {
 	next, blocks := volume.CloneVolume(), SelectDecodeBlocks(volume, clusterMap)
-	next.Decoding = metadata.DecodeProgress{SourceDigest: redundancy.ComputeSourceDigest(clusterMap, volume), NextBlock: blocks[len(blocks)-1].GetEnd()}
+	next.Decoding = volumemeta.DecodeProgress{SourceDigest: redundancy.ComputeSourceDigest(clusterMap, volume), NextBlock: blocks[len(blocks)-1].GetEnd()}
 	decoded := blocks.SubtractRanges(undecodable)
 	next.SetUndecodableBlocks(volume.UndecodableBlocks.SubtractRanges(decoded))
 	for _, entry := range volume.ListCommittedShards() {
 		if len(decoded) > 0 && !slices.Contains(shards, entry) {
-			next.UpdateShard(entry.Number, func(omitted *metadata.Shard) { omitted.AuditedEpoch = 0 })
+			next.UpdateShard(entry.Number, func(omitted *volumemeta.Shard) { omitted.AuditedEpoch = 0 })
 		}
 	}
 	return &next

@@ -10,7 +10,7 @@ import (
 
 	"restripe/internal/control/planner"
 	"restripe/internal/erasure"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/shard"
 )
 
@@ -33,7 +33,7 @@ const (
 type worker struct {
 	*model
 	phase       workerPhase
-	state       metadata.VolumeState
+	state       volumemeta.VolumeState
 	environment planner.Environment
 	step        planner.Step
 	// listedRows and listedFreedRows are the live and freed rows when the step was decided.
@@ -42,7 +42,7 @@ type worker struct {
 	failurePercent int
 	ioTime         time.Time
 	scrubbedRows   rowSet
-	next           *metadata.Volume
+	next           *volumemeta.Volume
 }
 
 func (m *model) getEnvironment() planner.Environment {
@@ -123,17 +123,17 @@ func (w *worker) swapRecord() {
 		w.freedRows &^= w.listedFreedRows
 	}
 	if w.isDeleted = w.next == nil; !w.isDeleted {
-		w.record = metadata.VersionedVolume{Volume: *w.next, Version: w.record.Version + 1}
+		w.record = volumemeta.VersionedVolume{Volume: *w.next, Version: w.record.Version + 1}
 		w.checkScrubCoverage()
 		w.checkRetirement()
 	}
 }
 
-func (w *worker) isReached(entry metadata.Shard) bool {
+func (w *worker) isReached(entry volumemeta.Shard) bool {
 	return w.getNode(entry.Node).isUp && w.random.IntN(100) >= w.failurePercent
 }
 
-func (w *worker) performIO() *metadata.Volume {
+func (w *worker) performIO() *volumemeta.Volume {
 	volume := &w.state.Volume
 	switch w.step.Action {
 	case planner.Build:
@@ -201,7 +201,7 @@ func (w *worker) callShards(expectedRows, punchedRows rowSet, getHeldRows func(s
 	return findings
 }
 
-func (w *worker) listBatch(startBlock int64) (rows rowSet, batch metadata.RowBatch) {
+func (w *worker) listBatch(startBlock int64) (rows rowSet, batch volumemeta.RowBatch) {
 	remaining := w.listedRows >> startBlock << startBlock
 	for row := range remaining.iterateRows() {
 		if bits.OnesCount64(uint64(rows)) < batchRowCount {
@@ -213,7 +213,7 @@ func (w *worker) listBatch(startBlock int64) (rows rowSet, batch metadata.RowBat
 }
 
 // buildBatch writes the chunks that the planner can derive from the sources. Some of its writes may fail.
-func (w *worker) buildBatch() *metadata.Volume {
+func (w *worker) buildBatch() *volumemeta.Volume {
 	volume, findings, isBuilt := &w.state.Volume, planner.Findings{}, true
 	rows, batch := w.listBatch(volume.Operation.NextBlock)
 	for row := range rows.iterateRows() {
@@ -239,9 +239,9 @@ func (w *worker) buildBatch() *metadata.Volume {
 	}
 	span := shard.Range{Start: volume.Operation.NextBlock, Count: batch.EndBlock - volume.Operation.NextBlock}
 	if !isBuilt {
-		return planner.ApplyBuild(volume, findings, metadata.BuildProgress{})
+		return planner.ApplyBuild(volume, findings, volumemeta.BuildProgress{})
 	}
-	return planner.ApplyBuild(volume, findings, metadata.BuildProgress{Spans: shard.Ranges{}.AppendRange(span), IsComplete: batch.IsLast})
+	return planner.ApplyBuild(volume, findings, volumemeta.BuildProgress{Spans: shard.Ranges{}.AppendRange(span), IsComplete: batch.IsLast})
 }
 
 // sweepNodes deletes the files that the record has issued and dropped.
@@ -249,7 +249,7 @@ func (m *model) sweepNodes() {
 	listed := m.record.ListAllShards()
 	for _, node := range m.nodes {
 		maps.DeleteFunc(node.files, func(number uint32, _ shardFile) bool {
-			return node.isUp && (m.isDeleted || !slices.ContainsFunc(listed, func(entry metadata.Shard) bool { return entry.Number == number }))
+			return node.isUp && (m.isDeleted || !slices.ContainsFunc(listed, func(entry volumemeta.Shard) bool { return entry.Number == number }))
 		})
 	}
 }

@@ -15,6 +15,8 @@ import (
 	"restripe/internal/base/errkind"
 	"restripe/internal/cluster/mapclient"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/bucketmeta"
+	"restripe/internal/metadata/keyspace"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/routing"
 )
@@ -55,7 +57,7 @@ func (backoff *backoff) runIfDue(plan func() error) error {
 	}
 	backoff.delay = min(backoff.delay+backoff.delay/8+planningInterval/8, maxPlanningDelay)
 	backoff.retryAt = time.Now().Add(backoff.delay)
-	if errors.Is(err, errNoTransfer) || errors.Is(err, errkind.Conflict) || errors.Is(err, metadata.ErrNoSuchBucket) {
+	if errors.Is(err, errNoTransfer) || errors.Is(err, errkind.Conflict) || errors.Is(err, bucketmeta.ErrNoSuchBucket) {
 		return nil
 	}
 	return err
@@ -69,27 +71,27 @@ type planner struct {
 	sizes   atomic.Pointer[tabletSizes]
 
 	// Only runPasses uses the remaining fields. scanTablet sets the first two.
-	partialShares            map[metadata.BucketID]metadata.PartialShare
+	partialShares            map[bucketmeta.BucketID]metadata.PartialShare
 	nextScanAt               time.Time
 	sizeBackoff, loadBackoff backoff
-	mergeBackoffs            map[metadata.BucketID]*backoff
+	mergeBackoffs            map[bucketmeta.BucketID]*backoff
 	// tailEnds holds the latest results of findTailEnd while the tablet is busy.
-	tailEnds map[metadata.BucketID]string
+	tailEnds map[bucketmeta.BucketID]string
 }
 
 // tabletSizes is never modified.
 type tabletSizes struct {
-	versionCounts map[metadata.BucketID]int64
+	versionCounts map[bucketmeta.BucketID]int64
 	totalCount    int64
 }
 
 func newPlanner(client *mapclient.Client, leader *tablet.Leader) *planner {
-	planner := &planner{cluster: client, leader: leader, tailEnds: map[metadata.BucketID]string{}}
+	planner := &planner{cluster: client, leader: leader, tailEnds: map[bucketmeta.BucketID]string{}}
 	planner.sizes.Store(&tabletSizes{})
 	return planner
 }
 
-func (planner *planner) countVersions(id metadata.BucketID) int64 {
+func (planner *planner) countVersions(id bucketmeta.BucketID) int64 {
 	return planner.sizes.Load().versionCounts[id]
 }
 
@@ -128,7 +130,7 @@ func (planner *planner) scanTablet() error {
 	if err != nil {
 		return err
 	}
-	sizes := &tabletSizes{versionCounts: map[metadata.BucketID]int64{}}
+	sizes := &tabletSizes{versionCounts: map[bucketmeta.BucketID]int64{}}
 	for id, usage := range usages {
 		if count := usage.VersionCount + usage.DeleteMarkerCount; count > 0 {
 			sizes.versionCounts[id] = count
@@ -143,11 +145,11 @@ func (planner *planner) scanTablet() error {
 	return err
 }
 
-func (planner *planner) getLoad(_ context.Context, bucket metadata.BucketID) (tabletLoad, error) {
+func (planner *planner) getLoad(_ context.Context, bucket bucketmeta.BucketID) (tabletLoad, error) {
 	return planner.measureLoad(bucket), nil
 }
 
-func (planner *planner) measureLoad(bucket metadata.BucketID) tabletLoad {
+func (planner *planner) measureLoad(bucket bucketmeta.BucketID) tabletLoad {
 	recent := planner.writes.getRecentWrites()
 	load := tabletLoad{
 		Tablet: planner.leader.GetID(), VersionCount: planner.sizes.Load().totalCount,
@@ -161,7 +163,7 @@ func (planner *planner) measureLoad(bucket metadata.BucketID) tabletLoad {
 	return load
 }
 
-func fetchLoad(ctx context.Context, router *routing.Router, id tablet.ID, bucket metadata.BucketID) (tabletLoad, error) {
+func fetchLoad(ctx context.Context, router *routing.Router, id tablet.ID, bucket bucketmeta.BucketID) (tabletLoad, error) {
 	ctx, cancel := context.WithTimeout(ctx, loadTimeout)
 	defer cancel()
 	return getLoadMethod.Call(ctx, router, id, bucket)
@@ -173,7 +175,7 @@ func selectDestination(
 	ctx context.Context, router *routing.Router, ids []tablet.ID, getScore func(tabletLoad) float64,
 ) (destination tablet.ID, maxScore float64) {
 	for _, index := range rand.Perm(len(ids))[:min(len(ids), destinationSampleSize)] {
-		if load, err := fetchLoad(ctx, router, ids[index], metadata.BucketID{}); err == nil && getScore(load) > maxScore {
+		if load, err := fetchLoad(ctx, router, ids[index], bucketmeta.BucketID{}); err == nil && getScore(load) > maxScore {
 			destination, maxScore = ids[index], getScore(load)
 		}
 	}
@@ -191,25 +193,25 @@ func (planner *planner) selectDestination(
 
 // planForBuckets passes the buckets with the greatest weights to plan, until one has a result.
 func (planner *planner) planForBuckets(
-	ctx context.Context, ids []metadata.BucketID, getWeight func(metadata.BucketID) float64,
-	plan func(metadata.Bucket) error,
+	ctx context.Context, ids []bucketmeta.BucketID, getWeight func(bucketmeta.BucketID) float64,
+	plan func(bucketmeta.Bucket) error,
 ) error {
-	slices.SortFunc(ids, func(a, b metadata.BucketID) int { return cmp.Compare(getWeight(b), getWeight(a)) })
+	slices.SortFunc(ids, func(a, b bucketmeta.BucketID) int { return cmp.Compare(getWeight(b), getWeight(a)) })
 	for _, id := range ids[:min(len(ids), candidateCount)] {
 		bucket, err := planner.fetchIdleBucket(ctx, id)
 		if err == nil {
 			err = plan(bucket)
 		}
 		// A transfer that is running changes the load, and so ends the plan too.
-		if !errors.Is(err, errNoTransfer) && !errors.Is(err, metadata.ErrNoSuchBucket) {
+		if !errors.Is(err, errNoTransfer) && !errors.Is(err, bucketmeta.ErrNoSuchBucket) {
 			return err
 		}
 	}
 	return errNoTransfer
 }
 
-func (planner *planner) fetchIdleBucket(ctx context.Context, id metadata.BucketID) (metadata.Bucket, error) {
-	bucket, err := metadata.GetBucketByID.Call(ctx, planner.cluster.Router, metadata.RootTablet, id)
+func (planner *planner) fetchIdleBucket(ctx context.Context, id bucketmeta.BucketID) (bucketmeta.Bucket, error) {
+	bucket, err := bucketmeta.GetBucketByID.Call(ctx, planner.cluster.Router, metadata.RootTablet, id)
 	switch {
 	case err != nil:
 	case len(bucket.Directory.Ranges) == 0:
@@ -221,10 +223,10 @@ func (planner *planner) fetchIdleBucket(ctx context.Context, id metadata.BucketI
 }
 
 func (planner *planner) beginTransfer(
-	ctx context.Context, bucket metadata.Bucket, region metadata.Region, destination tablet.ID,
-	reason metadata.TransferReason,
+	ctx context.Context, bucket bucketmeta.Bucket, region keyspace.Region, destination tablet.ID,
+	reason bucketmeta.TransferReason,
 ) error {
-	_, err := metadata.BeginTransfer.Call(ctx, planner.cluster.Router, metadata.RootTablet, metadata.TransferRequest{
+	_, err := bucketmeta.BeginTransfer.Call(ctx, planner.cluster.Router, metadata.RootTablet, bucketmeta.TransferRequest{
 		Name: bucket.Name, ID: bucket.ID, Keys: region.Keys, Slots: region.Slots, Destination: destination, Reason: reason,
 	})
 	if err == nil {
@@ -236,7 +238,7 @@ func (planner *planner) beginTransfer(
 
 // planSizeSplit gives away the last keys of a large bucket. Ascending keys thereby take their next contents along.
 func (planner *planner) planSizeSplit(ctx context.Context, splitCount int64) error {
-	own := planner.measureLoad(metadata.BucketID{})
+	own := planner.measureLoad(bucketmeta.BucketID{})
 	if own.VersionCount <= splitCount {
 		return nil
 	}
@@ -246,26 +248,26 @@ func (planner *planner) planSizeSplit(ctx context.Context, splitCount int64) err
 	if excess == 0 {
 		return errNoTransfer
 	}
-	getWeight := func(id metadata.BucketID) float64 { return float64(planner.countVersions(id)) }
+	getWeight := func(id bucketmeta.BucketID) float64 { return float64(planner.countVersions(id)) }
 	ids := slices.Collect(maps.Keys(planner.sizes.Load().versionCounts))
-	return planner.planForBuckets(ctx, ids, getWeight, func(bucket metadata.Bucket) error {
+	return planner.planForBuckets(ctx, ids, getWeight, func(bucket bucketmeta.Bucket) error {
 		keys, err := planner.selectKeysAfter(ctx, bucket, planner.countVersions(bucket.ID)-int64(excess))
 		if err != nil {
 			return err
 		}
-		return planner.beginTransfer(ctx, bucket, metadata.Region{Keys: keys}, destination, metadata.SizeSplit)
+		return planner.beginTransfer(ctx, bucket, keyspace.Region{Keys: keys}, destination, bucketmeta.SizeSplit)
 	})
 }
 
 // selectKeysAfter skips keptCount of the tablet's versions of bucket, and returns the rest of the range that follows.
 // It leaves hashed ranges to the converter.
 func (planner *planner) selectKeysAfter(
-	ctx context.Context, bucket metadata.Bucket, keptCount int64,
-) (metadata.KeyRange, error) {
+	ctx context.Context, bucket bucketmeta.Bucket, keptCount int64,
+) (keyspace.KeyRange, error) {
 	self := planner.leader.GetID()
 	for _, region := range bucket.Directory.ListRegions(self) {
 		keys := region.Keys
-		if region.Slots != metadata.AllSlots {
+		if region.Slots != keyspace.AllSlots {
 			continue
 		}
 		if keptCount <= 0 {
@@ -273,11 +275,11 @@ func (planner *planner) selectKeysAfter(
 		}
 		kept, count, err := metadata.SelectKeysByCount(ctx, planner.cluster.Router, self, bucket.ID, keys, keptCount)
 		if err != nil || kept != keys {
-			return metadata.KeyRange{Start: kept.End, End: keys.End}, err
+			return keyspace.KeyRange{Start: kept.End, End: keys.End}, err
 		}
 		keptCount -= count
 	}
-	return metadata.KeyRange{}, errNoTransfer
+	return keyspace.KeyRange{}, errNoTransfer
 }
 
 // planLoadSplit gives away the written range of a busy bucket, or a part if that has too many writes.
@@ -295,14 +297,14 @@ func (planner *planner) planLoadSplit(ctx context.Context) error {
 	if excess == 0 {
 		return errNoTransfer
 	}
-	getWeight := func(id metadata.BucketID) float64 { return recent[id].rate }
-	return planner.planForBuckets(ctx, slices.Collect(maps.Keys(recent)), getWeight, func(bucket metadata.Bucket) error {
+	getWeight := func(id bucketmeta.BucketID) float64 { return recent[id].rate }
+	return planner.planForBuckets(ctx, slices.Collect(maps.Keys(recent)), getWeight, func(bucket bucketmeta.Bucket) error {
 		owned := bucket.Directory.ListRegions(planner.leader.GetID())
 		region, reason, isDue := selectLoadSplit(owned, recent[bucket.ID], excess)
 		var err error
 		switch {
 		case !isDue:
-		case reason == metadata.TailSplit:
+		case reason == bucketmeta.TailSplit:
 			region.Keys.End, isDue, err = planner.findTailEnd(bucket.ID, region.Keys)
 		default:
 			isDue = isLoadSplitDue(planner.countVersions(bucket.ID), planner.writes.getBusyDuration())
@@ -317,7 +319,7 @@ func (planner *planner) planLoadSplit(ctx context.Context) error {
 // findTailEnd returns the first of keys that the sequence at their start has not just written. A sequence that
 // overwrites keys has another one at each plan, and would have left the keys before their transfer.
 func (planner *planner) findTailEnd(
-	bucket metadata.BucketID, keys metadata.KeyRange,
+	bucket bucketmeta.BucketID, keys keyspace.KeyRange,
 ) (end string, isStable bool, err error) {
 	cutoff := planner.leader.GetClock().GetTime().Add(-sequenceSlack)
 	end, err = tablet.ViewUnconfirmed(planner.leader, func(reader tablet.Reader) (string, error) {
@@ -330,7 +332,7 @@ func (planner *planner) findTailEnd(
 
 // planMerges passes empty ranges, and the ranges of a bucket that has few versions here, to a neighbouring range.
 func (planner *planner) planMerges(ctx context.Context, splitCount int64) (err error) {
-	backoffs := map[metadata.BucketID]*backoff{}
+	backoffs := map[bucketmeta.BucketID]*backoff{}
 	for id, share := range planner.partialShares {
 		candidates, versionCount := share.EmptyRanges, int64(0)
 		if len(candidates) == 0 && planner.countVersions(id) < splitCount/mergeDivisor {
@@ -349,7 +351,7 @@ func (planner *planner) planMerges(ctx context.Context, splitCount int64) (err e
 }
 
 func (planner *planner) planMerge(
-	ctx context.Context, id metadata.BucketID, keys metadata.KeyRange, versionCount, splitCount int64,
+	ctx context.Context, id bucketmeta.BucketID, keys keyspace.KeyRange, versionCount, splitCount int64,
 ) error {
 	bucket, err := planner.fetchIdleBucket(ctx, id)
 	if err != nil {
@@ -358,7 +360,7 @@ func (planner *planner) planMerge(
 	for _, neighbour := range bucket.Directory.ListNeighbours(keys, planner.leader.GetID()) {
 		load, err := fetchLoad(ctx, planner.cluster.Router, neighbour, id)
 		if err == nil && canMerge(planner.measureLoad(id), load, versionCount, splitCount) {
-			return planner.beginTransfer(ctx, bucket, metadata.Region{Keys: keys}, neighbour, metadata.Merge)
+			return planner.beginTransfer(ctx, bucket, keyspace.Region{Keys: keys}, neighbour, bucketmeta.Merge)
 		}
 	}
 	return errNoTransfer

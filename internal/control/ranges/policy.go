@@ -4,7 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/bucketmeta"
+	"restripe/internal/metadata/keyspace"
 	"restripe/internal/tablet"
 )
 
@@ -74,27 +75,27 @@ func canMerge(source, destination tabletLoad, versionCount, splitCount int64) bo
 }
 
 // selectLoadSplit returns a part of the owned regions of a bucket that takes not much more than excessRate of its
-// writes. The keys of a metadata.TailSplit begin at the median written key.
+// writes. The keys of a bucketmeta.TailSplit begin at the median written key.
 func selectLoadSplit(
-	owned []metadata.Region, writes bucketWrites, excessRate float64,
-) (region metadata.Region, reason metadata.TransferReason, isFound bool) {
+	owned []keyspace.Region, writes bucketWrites, excessRate float64,
+) (region keyspace.Region, reason bucketmeta.TransferReason, isFound bool) {
 	key, isDivisible := writes.selectSplitKey()
 	if !isDivisible {
 		key = writes.getMedianKey()
 	}
-	index := slices.IndexFunc(owned, func(region metadata.Region) bool { return region.Keys.HasKey(key) })
+	index := slices.IndexFunc(owned, func(region keyspace.Region) bool { return region.Keys.HasKey(key) })
 	if index < 0 || writes.rate < excessRate*minExcessShare {
 		return region, "", false
 	}
 	region = owned[index]
-	isWholeShare, isSoleOwner := writes.rate <= imbalanceFactor*excessRate, region.Slots == metadata.AllSlots
+	isWholeShare, isSoleOwner := writes.rate <= imbalanceFactor*excessRate, region.Slots == keyspace.AllSlots
 	if isWholeShare && isSoleOwner {
-		return region, metadata.LoadSplit, true
+		return region, bucketmeta.LoadSplit, true
 	}
 	region.Keys.Start = key
 	if isDivisible {
-		return region, metadata.LoadSplit, isSoleOwner
+		return region, bucketmeta.LoadSplit, isSoleOwner
 	}
 	region.Slots = region.Slots.SelectHalf()
-	return region, metadata.TailSplit, region.Slots != "" && writes.rate > tailSplitRate && writes.isAscending()
+	return region, bucketmeta.TailSplit, region.Slots != "" && writes.rate > tailSplitRate && writes.isAscending()
 }

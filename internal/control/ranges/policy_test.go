@@ -9,6 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/bucketmeta"
+	"restripe/internal/metadata/keyspace"
 )
 
 func TestSizeSplitsConverge(t *testing.T) {
@@ -53,7 +55,7 @@ func recordWindows(meter *writeMeter, windowCount, rate int, formatKey func(inde
 			meter.endWindow(time.Second)
 		}
 	}
-	return meter.getRecentWrites()[metadata.BucketID{}]
+	return meter.getRecentWrites()[bucketmeta.BucketID{}]
 }
 
 func formatAscendingKey(index int) string { return fmt.Sprintf("%06d", index) }
@@ -65,17 +67,17 @@ func TestLoadSplitDividesTheWrites(t *testing.T) {
 	formatStreams := func(streams string) func(int) string {
 		return func(index int) string { return fmt.Sprintf("%c/%06d", streams[index%len(streams)], index) }
 	}
-	const all, half = metadata.AllSlots, metadata.SlotSet("\xaa")
+	const all, half = keyspace.AllSlots, keyspace.SlotSet("\xaa")
 	type outcome struct {
-		reason    metadata.TransferReason
-		slots     metadata.SlotSet
+		reason    bucketmeta.TransferReason
+		slots     keyspace.SlotSet
 		isDivided bool
 	}
-	byKey := outcome{metadata.LoadSplit, all, true}
+	byKey := outcome{bucketmeta.LoadSplit, all, true}
 	for name, test := range map[string]struct {
 		formatKey  func(index int) string
 		rate       int
-		owned      metadata.SlotSet
+		owned      keyspace.SlotSet
 		excessRate float64
 		expected   outcome
 	}{
@@ -83,11 +85,11 @@ func TestLoadSplitDividesTheWrites(t *testing.T) {
 		"RandomInHashedRange": {formatRandomKey, rate, half, rate / 2, outcome{}},
 		"AscendingStreams":    {formatStreams("ABCDEFabcdefghijklmnopqrstuvwxyz"), rate, all, rate / 2, byKey},
 		"TwoUnequalStreams":   {formatStreams("aaabb"), rate, all, rate / 2, byKey},
-		"Ascending":           {formatAscendingKey, rate, all, rate / 2, outcome{metadata.TailSplit, half, true}},
-		"AscendingAgain":      {formatAscendingKey, rate, half, rate / 2, outcome{metadata.TailSplit, "\x88", true}},
+		"Ascending":           {formatAscendingKey, rate, all, rate / 2, outcome{bucketmeta.TailSplit, half, true}},
+		"AscendingAgain":      {formatAscendingKey, rate, half, rate / 2, outcome{bucketmeta.TailSplit, "\x88", true}},
 		"SlowAscending":       {formatAscendingKey, tailSplitRate, all, tailSplitRate / 2, outcome{}},
 		"OneKey":              {func(int) string { return "key" }, rate, all, rate / 2, outcome{}},
-		"AscendingAmongOther": {formatAscendingKey, rate, all, rate, outcome{metadata.LoadSplit, all, false}},
+		"AscendingAmongOther": {formatAscendingKey, rate, all, rate, outcome{bucketmeta.LoadSplit, all, false}},
 	} {
 		// The samples are random, so a few trials may miss.
 		const trialCount = 50
@@ -95,7 +97,7 @@ func TestLoadSplitDividesTheWrites(t *testing.T) {
 		for range trialCount {
 			writes := recordWindows(&writeMeter{}, 2, test.rate, test.formatKey)
 			var actual outcome
-			region, reason, isFound := selectLoadSplit([]metadata.Region{{Slots: test.owned}}, writes, test.excessRate)
+			region, reason, isFound := selectLoadSplit([]keyspace.Region{{Slots: test.owned}}, writes, test.excessRate)
 			if isFound {
 				actual = outcome{reason, region.Slots, region.Keys.Start != ""}
 			}
@@ -111,27 +113,27 @@ func TestSequenceOutlastsAPause(t *testing.T) {
 	var meter writeMeter
 	require.Equal(t, 10*time.Second, recordWindows(&meter, 2, 2*minSequenceRate, formatAscendingKey).sequenceHold)
 	meter.endWindow(9 * time.Second)
-	require.Positive(t, meter.getRecentWrites()[metadata.BucketID{}].sequenceHold)
+	require.Positive(t, meter.getRecentWrites()[bucketmeta.BucketID{}].sequenceHold)
 	meter.endWindow(time.Second)
-	require.Zero(t, meter.getRecentWrites()[metadata.BucketID{}].sequenceHold)
+	require.Zero(t, meter.getRecentWrites()[bucketmeta.BucketID{}].sequenceHold)
 }
 
 func TestConversionsClaimDisjointKeys(t *testing.T) {
 	for _, test := range []struct {
-		claimed  []metadata.KeyRange
+		claimed  []keyspace.KeyRange
 		expected string
 	}{
 		{nil, `from "b"`},
-		{[]metadata.KeyRange{{Start: "c", End: "d"}, {Start: "a", End: "c"}}, `from "d"`},
-		{[]metadata.KeyRange{{Start: "x"}, {Start: "b", End: "c"}, {Start: "e", End: "f"}}, `from "c" to "e"`},
-		{[]metadata.KeyRange{{Start: "c"}, {Start: "b", End: "c"}}, ""},
+		{[]keyspace.KeyRange{{Start: "c", End: "d"}, {Start: "a", End: "c"}}, `from "d"`},
+		{[]keyspace.KeyRange{{Start: "x"}, {Start: "b", End: "c"}, {Start: "e", End: "f"}}, `from "c" to "e"`},
+		{[]keyspace.KeyRange{{Start: "c"}, {Start: "b", End: "c"}}, ""},
 	} {
-		var transfers []metadata.Transfer
+		var transfers []bucketmeta.Transfer
 		for _, keys := range test.claimed {
-			transfers = append(transfers, metadata.Transfer{Region: metadata.Region{Keys: keys}})
+			transfers = append(transfers, bucketmeta.Transfer{Region: keyspace.Region{Keys: keys}})
 		}
 		var actual string
-		if keys, isFound := selectUnclaimedKeys(metadata.KeyRange{Start: "b"}, transfers); isFound {
+		if keys, isFound := selectUnclaimedKeys(keyspace.KeyRange{Start: "b"}, transfers); isFound {
 			actual = keys.String()
 		}
 		require.Equal(t, test.expected, actual)

@@ -9,15 +9,16 @@ import (
 	"restripe/internal/base/clock"
 	"restripe/internal/cluster/mapclient"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/bucketmeta"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/leaderterm"
 )
 
 // Methods of object tablets.
 const (
-	sendBatchMethod   tablet.Method[sendRequest, metadata.SentBatch] = "ranges.SendBatch"
-	importChunkMethod tablet.Method[metadata.Chunk, metadata.Empty]  = "ranges.ImportChunk"
-	getLoadMethod     tablet.Method[metadata.BucketID, tabletLoad]   = "ranges.GetLoad"
+	sendBatchMethod   tablet.Method[sendRequest, bucketmeta.SentBatch] = "ranges.SendBatch"
+	importChunkMethod tablet.Method[metadata.Chunk, metadata.Empty]    = "ranges.ImportChunk"
+	getLoadMethod     tablet.Method[bucketmeta.BucketID, tabletLoad]   = "ranges.GetLoad"
 )
 
 // GetReport is a method of the root.
@@ -80,7 +81,7 @@ type sendRequest struct {
 
 func (service *Service) sendBatch(
 	ctx context.Context, leader *tablet.Leader, _ tablet.RequestID, request sendRequest,
-) (metadata.SentBatch, error) {
+) (bucketmeta.SentBatch, error) {
 	// One confirmation after the exclusion covers all chunks, whose records no longer change.
 	confirmOnce := sync.OnceValue(func() error { return service.confirmLineage(ctx, leader) })
 	return metadata.SendBatch(ctx, leader, request.BatchRequest, func(chunk metadata.Chunk) error {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/bucketmeta"
 )
 
 const (
@@ -68,9 +69,9 @@ func (writes bucketWrites) isAscending() bool {
 // writeMeter measures the writes of one tablet. It is safe for concurrent use.
 type writeMeter struct {
 	mutex   sync.Mutex
-	samples map[metadata.BucketID]*keySample
+	samples map[bucketmeta.BucketID]*keySample
 	// recent is replaced by each endWindow, and never modified.
-	recent map[metadata.BucketID]bucketWrites
+	recent map[bucketmeta.BucketID]bucketWrites
 	// busyDuration grows while the sum of the rates exceeds splitWriteRate, and otherwise shrinks as fast.
 	busyDuration time.Duration
 }
@@ -79,7 +80,7 @@ func (meter *writeMeter) recordWrite(address metadata.ObjectAddress) {
 	meter.mutex.Lock()
 	defer meter.mutex.Unlock()
 	if meter.samples == nil {
-		meter.samples = map[metadata.BucketID]*keySample{}
+		meter.samples = map[bucketmeta.BucketID]*keySample{}
 	}
 	sample := meter.samples[address.Bucket]
 	if sample == nil {
@@ -97,7 +98,7 @@ func (meter *writeMeter) recordWrite(address metadata.ObjectAddress) {
 func (meter *writeMeter) endWindow(duration time.Duration) {
 	meter.mutex.Lock()
 	defer meter.mutex.Unlock()
-	next := map[metadata.BucketID]bucketWrites{}
+	next := map[bucketmeta.BucketID]bucketWrites{}
 	decay := math.Exp2(-duration.Seconds() / peakHalfLife.Seconds())
 	for id, previous := range meter.recent {
 		if peakRate := previous.peakRate * decay; peakRate >= minPeakRate {
@@ -133,7 +134,7 @@ func (meter *writeMeter) getBusyDuration() time.Duration {
 	return meter.busyDuration
 }
 
-func (meter *writeMeter) getRecentWrites() map[metadata.BucketID]bucketWrites {
+func (meter *writeMeter) getRecentWrites() map[bucketmeta.BucketID]bucketWrites {
 	meter.mutex.Lock()
 	defer meter.mutex.Unlock()
 	return meter.recent

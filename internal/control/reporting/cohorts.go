@@ -9,7 +9,7 @@ import (
 	"restripe/internal/cluster/mapclient"
 	"restripe/internal/control/fanout"
 	"restripe/internal/erasure"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/tablet"
 )
 
@@ -64,7 +64,7 @@ func (usage CohortUsage) addBytes(cohort string, added CohortBytes) {
 }
 
 // AddVolume adds one volume.
-func (usage CohortUsage) AddVolume(clusterMap *cluster.Map, state *metadata.VolumeState) {
+func (usage CohortUsage) AddVolume(clusterMap *cluster.Map, state *volumemeta.VolumeState) {
 	slotCounts, nodes := map[string]int64{}, state.ListSlotNodes()
 	for _, id := range nodes {
 		node := clusterMap.Nodes[id]

@@ -6,7 +6,7 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/control/planner"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 )
 
 // LinkDemand is what a node reads and sends as a source, and receives and writes as a target, whichever nodes build.
@@ -29,7 +29,7 @@ func (demands LinkDemands) addDemand(node topology.NodeID, added LinkDemand) {
 }
 
 // AddVolume takes the minimum traffic of the volume's conversion. Its reads are those of the last data slots.
-func (demands LinkDemands) AddVolume(clusterMap *cluster.Map, state *metadata.VolumeState, minimum metadata.Traffic) {
+func (demands LinkDemands) AddVolume(clusterMap *cluster.Map, state *volumemeta.VolumeState, minimum volumemeta.Traffic) {
 	if minimum.NetworkBytes == 0 {
 		return
 	}

@@ -14,7 +14,7 @@ import (
 	"restripe/internal/cluster/mapclient"
 	"restripe/internal/control/fanout"
 	"restripe/internal/control/planner"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/tablet"
 )
 
@@ -42,7 +42,7 @@ type UsageReport struct {
 }
 
 // AddVolume takes the next step of the volume.
-func (report *UsageReport) AddVolume(clusterMap *cluster.Map, state *metadata.VolumeState, step planner.Step) {
+func (report *UsageReport) AddVolume(clusterMap *cluster.Map, state *volumemeta.VolumeState, step planner.Step) {
 	operation, isDraining := state.Operation, false
 	for index, listed := range state.ListAllShards() {
 		usage, byteCount := NodeUsage{ShardCount: 1}, state.Usage.GetStoredBytes(listed.Role)

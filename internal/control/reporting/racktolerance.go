@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"restripe/internal/cluster"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 )
 
 // RackTolerance is what the loss of one rack would leave of a volume's current shards.
@@ -16,7 +16,7 @@ type RackTolerance struct {
 }
 
 // GetRackTolerance counts the shards that are not healthy as lost already.
-func GetRackTolerance(clusterMap *cluster.Map, state *metadata.VolumeState) RackTolerance {
+func GetRackTolerance(clusterMap *cluster.Map, state *volumemeta.VolumeState) RackTolerance {
 	usedSlots, dataCount := max(1, state.Usage.GetMaxUsedSlots()), state.Profile.DataCount
 	slots, isLost := state.ListSlotNodes(), make([]bool, state.Code.DataSlots+state.Profile.ParityCount)
 	for _, entry := range state.Shards {

@@ -9,7 +9,7 @@ import (
 	"restripe/internal/cluster"
 	"restripe/internal/config"
 	"restripe/internal/erasure"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 )
 
 func TestRackTolerance(t *testing.T) {
@@ -41,11 +41,11 @@ func TestRackTolerance(t *testing.T) {
 			}
 			clusterMap.Nodes[node.ID] = node
 		}
-		var state metadata.VolumeState
+		var state volumemeta.VolumeState
 		state.Code, state.Profile = erasure.Code{DataSlots: 12, ParitySlots: 4, Basis: erasure.Nested}, profile
 		state.Usage.BlocksByUsedSlots = map[int]int64{test.usedSlots: 1}
 		for _, role := range state.Code.ListRoles(profile) {
-			state.Shards = append(state.Shards, metadata.Shard{Role: role, Node: topology.NodeID(state.Code.GetSlot(role) + 1)})
+			state.Shards = append(state.Shards, volumemeta.Shard{Role: role, Node: topology.NodeID(state.Code.GetSlot(role) + 1)})
 		}
 		require.Equal(t, RackTolerance{test.expectedCount, test.expectedCriticalRacks}, GetRackTolerance(clusterMap, &state), name)
 	}

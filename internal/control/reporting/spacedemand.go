@@ -7,7 +7,7 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/control/planner"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/shard"
 )
 
@@ -62,7 +62,7 @@ func (demands SpaceDemands) addDemand(node topology.NodeID, added SpaceDemand) {
 }
 
 // AddVolume skips a conversion in progress, whose leases the nodes have already subtracted from their free space.
-func (demands SpaceDemands) AddVolume(clusterMap *cluster.Map, state *metadata.VolumeState) {
+func (demands SpaceDemands) AddVolume(clusterMap *cluster.Map, state *volumemeta.VolumeState) {
 	target := clusterMap.GetTargetProfile(&state.Volume)
 	if target == state.Profile || state.Operation != nil && state.Operation.Profile == target {
 		return

@@ -12,7 +12,7 @@ import (
 	"restripe/internal/cluster/mapclient"
 	"restripe/internal/control/fanout"
 	"restripe/internal/control/planner"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/shard"
 	"restripe/internal/tablet"
 )
@@ -43,7 +43,7 @@ type Summary struct {
 	LogicalBytesByProfile                              map[string]int64
 	LogicalBytesByFaultTolerance                       map[int]int64
 	LogicalBytesOffPolicy, LogicalBytesNotRackTolerant int64
-	// UndecodableBlockCount sums metadata.Volume.UndecodableBlocks. LogicalBytesByFaultTolerance has their bytes below 0.
+	// UndecodableBlockCount sums volumemeta.Volume.UndecodableBlocks. LogicalBytesByFaultTolerance has their bytes below 0.
 	UndecodableBlockCount int64
 	// LogicalBytesShared is in volumes with slots in several cohorts. For LogicalBytesOverridden of them, another
 	// cohort's policy overrides that of the primary cohort.
@@ -54,7 +54,7 @@ type Summary struct {
 	// LostRowVolumeCount counts the volumes with HasLostRows.
 	LostRowVolumeCount int
 	// Converted and Remaining divide the latest wave.
-	Converted, Remaining metadata.ConversionTotals
+	Converted, Remaining volumemeta.ConversionTotals
 	// RetiringBytes is the logical size of the converted volumes of that wave that still have their old parity.
 	RetiringBytes int64
 	// ForcedMoveBytes and ForcedScrubBytes sum the functions of those names in package planner. They are 0 except in a preview.

@@ -17,7 +17,7 @@ import (
 	"restripe/internal/cluster/mapclient"
 	"restripe/internal/control/fanout"
 	"restripe/internal/control/fencing"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/shard"
 	"restripe/internal/storage/shardclient"
 	"restripe/internal/tablet"
@@ -116,7 +116,7 @@ func (tracker *DeletionTracker) TrackStep() (endStep func()) {
 }
 
 // RecordDroppedShards belongs in the transaction that drops shards from the record of volume.
-func RecordDroppedShards(transaction *tablet.Transaction, volume *metadata.Volume, shards []metadata.Shard) {
+func RecordDroppedShards(transaction *tablet.Transaction, volume *volumemeta.Volume, shards []volumemeta.Shard) {
 	for _, entry := range shards {
 		id := volume.GetShardID(entry)
 		droppedTable.Put(transaction, getDroppedKey(id), droppedShard{id, entry.Node})
@@ -210,7 +210,7 @@ func (tracker *DeletionTracker) RemoveDroppedRecords(ctx context.Context) error 
 	if len(shards) == 0 {
 		return nil
 	}
-	err := metadata.UpdateLocally(ctx, tracker.Leader, "", func(transaction *tablet.Transaction) error {
+	err := tablet.UpdateLocally(ctx, tracker.Leader, "", func(transaction *tablet.Transaction) error {
 		for _, id := range shards {
 			droppedTable.Delete(transaction, getDroppedKey(id))
 		}

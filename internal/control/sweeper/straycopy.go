@@ -13,7 +13,7 @@ import (
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/shard"
 	"restripe/internal/storage"
 	"restripe/internal/storage/shardclient"
@@ -99,20 +99,20 @@ func (selector *OrphanSelector) verifyOriginal(ctx context.Context, candidate st
 func listStrayCopies(reader tablet.Reader, clusterMap *cluster.Map, query OrphanQuery) ([]strayCopy, error) {
 	var copies []strayCopy
 	for index, id := range query.Shards {
-		volume, err := metadata.ReadVolume(reader, id.Volume)
+		volume, err := volumemeta.ReadVolume(reader, id.Volume)
 		if errors.Is(err, errkind.NotFound) || clusterMap.Restore.IsQuarantined(id) {
 			continue
 		} else if err != nil {
 			return nil, err
 		}
 		file := shardFile{Shard: id, Node: query.Nodes[index]}
-		originals := slices.DeleteFunc(volume.ListAllShards(), func(entry metadata.Shard) bool {
+		originals := slices.DeleteFunc(volume.ListAllShards(), func(entry volumemeta.Shard) bool {
 			return entry.Number != id.Number || entry.Node == file.Node
 		})
 		if len(originals) == 0 || volume.GetShardID(originals[0]) != id {
 			continue
 		}
-		expected, err := metadata.ListExpectedRanges(reader, id.Volume, originals)
+		expected, err := volumemeta.ListExpectedRanges(reader, id.Volume, originals)
 		if err != nil {
 			return nil, err
 		}

@@ -22,7 +22,7 @@ import (
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/mapclient"
 	"restripe/internal/control/fanout"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/shard"
 	"restripe/internal/storage"
 	"restripe/internal/storage/shardclient"
@@ -52,7 +52,7 @@ type OrphanQuery struct {
 	Shards []shard.ID
 	// Nodes holds the node on which each of Shards was found.
 	Nodes        []topology.NodeID
-	RestoreEpoch metadata.RestoreEpoch
+	RestoreEpoch volumemeta.RestoreEpoch
 	// RootLineage is the one that the deletions will carry.
 	RootLineage    storage.Lineage
 	KeepsAllCopies bool
@@ -275,13 +275,13 @@ func (selector *OrphanSelector) SelectConfirmedOrphans(ctx context.Context, quer
 // selectOrphans returns the shards that this tablet issued and has since dropped. A shard that it never
 // issued means that the metadata has lost history, so the file may be the only copy and is left alone.
 func selectOrphans(reader tablet.Reader, clusterMap *cluster.Map, query OrphanQuery) ([]shardFile, error) {
-	lastSequence, err := metadata.GetLastVolumeSequence(reader)
+	lastSequence, err := volumemeta.GetLastVolumeSequence(reader)
 	if err != nil {
 		return nil, err
 	}
 	var orphans []shardFile
 	for index, id := range query.Shards {
-		volume, err := metadata.ReadVolume(reader, id.Volume)
+		volume, err := volumemeta.ReadVolume(reader, id.Volume)
 		isDeleted := errors.Is(err, errkind.NotFound)
 		switch {
 		case err != nil && !isDeleted:

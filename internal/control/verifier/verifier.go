@@ -16,6 +16,7 @@ import (
 	"restripe/internal/control/planner"
 	"restripe/internal/control/volumeapi"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/shard"
 	"restripe/internal/storage/shardclient"
 	"restripe/internal/tablet"
@@ -48,15 +49,15 @@ func New(dependencies Dependencies) *Verifier {
 func (verifier *Verifier) verifyReport(ctx context.Context, report volumeapi.DamageReport) (planner.Findings, error) {
 	ctx, cancel := context.WithTimeout(ctx, verificationTimeout)
 	defer cancel()
-	volume, err := tablet.View(ctx, verifier.Leader, func(reader tablet.Reader) (metadata.VersionedVolume, error) {
-		if isLive, err := metadata.IsExtentLive(reader, report.Extent); err != nil || !isLive {
-			return metadata.VersionedVolume{}, err
+	volume, err := tablet.View(ctx, verifier.Leader, func(reader tablet.Reader) (volumemeta.VersionedVolume, error) {
+		if isLive, err := volumemeta.IsExtentLive(reader, report.Extent); err != nil || !isLive {
+			return volumemeta.VersionedVolume{}, err
 		}
-		return metadata.ReadVolume(reader, report.Extent.Volume)
+		return volumemeta.ReadVolume(reader, report.Extent.Volume)
 	})
 	shards := volume.ListAllShards()
-	index := slices.IndexFunc(shards, func(entry metadata.Shard) bool {
-		return entry.Number == report.ShardNumber && entry.Damage == metadata.Intact
+	index := slices.IndexFunc(shards, func(entry volumemeta.Shard) bool {
+		return entry.Number == report.ShardNumber && entry.Damage == volumemeta.Intact
 	})
 	// No repair can fill the holes at undecodable blocks. A scrub finds any other damage within the extent.
 	if err != nil || index < 0 || volume.HasUndecodableBlock(report.Extent) {
@@ -64,7 +65,7 @@ func (verifier *Verifier) verifyReport(ctx context.Context, report volumeapi.Dam
 	}
 	blocks := shard.NewRanges(report.Extent.Block, report.Extent.GetShape(volume.Code.DataSlots).ChunkBlocks)
 	if _, err := verifier.Storage.SignRanges(ctx, verifier.Cluster.GetMap().LocateShard(&volume.Volume, shards[index]), blocks, 0); err == nil {
-		findings, isReported := planner.Findings{}, func(extent metadata.Extent) bool { return extent.Offset == report.Extent.Offset }
+		findings, isReported := planner.Findings{}, func(extent shard.Extent) bool { return extent.Offset == report.Extent.Offset }
 		return findings, verifier.verifyRowMembers(ctx, &volume.Volume, report.Extent.Block, isReported, findings)
 	}
 	return planner.Findings{report.ShardNumber: planner.FoundIncomplete}, nil
@@ -83,35 +84,35 @@ func (verifier *Verifier) ReportDamage(ctx context.Context, report volumeapi.Dam
 		return metadata.Empty{}, nil
 	}
 	defer verifier.OnDamage(report.Extent.Volume)
-	return metadata.Empty{}, metadata.UpdateLocally(ctx, verifier.Leader, "", func(transaction *tablet.Transaction) error {
-		if isLive, err := metadata.IsExtentLive(transaction, report.Extent); err != nil || !isLive {
+	return metadata.Empty{}, tablet.UpdateLocally(ctx, verifier.Leader, "", func(transaction *tablet.Transaction) error {
+		if isLive, err := volumemeta.IsExtentLive(transaction, report.Extent); err != nil || !isLive {
 			return err
 		}
-		volume, err := metadata.ReadVolume(transaction, report.Extent.Volume)
+		volume, err := volumemeta.ReadVolume(transaction, report.Extent.Volume)
 		if err != nil {
 			return err
 		}
 		next := volume.CloneVolume()
 		for number := range findings {
-			next.MarkDamage(number, metadata.Incomplete)
+			next.MarkDamage(number, volumemeta.Incomplete)
 		}
 		if planner.CountDamagedShards(&next) == planner.CountDamagedShards(&volume.Volume) {
 			return nil
 		}
-		return metadata.SwapVolume(transaction, volume, &next)
+		return volumemeta.SwapVolume(transaction, volume, &next)
 	})
 }
 
-// ListRowMembers is a linearizable metadata.ListRowMembers.
-func ListRowMembers(ctx context.Context, leader *tablet.Leader, id shard.VolumeID, firstBlock int64) ([]metadata.Member, error) {
-	return tablet.View(ctx, leader, func(reader tablet.Reader) ([]metadata.Member, error) {
-		return metadata.ListRowMembers(reader, id, firstBlock)
+// ListRowMembers is a linearizable volumemeta.ListRowMembers.
+func ListRowMembers(ctx context.Context, leader *tablet.Leader, id shard.VolumeID, firstBlock int64) ([]volumemeta.Member, error) {
+	return tablet.View(ctx, leader, func(reader tablet.Reader) ([]volumemeta.Member, error) {
+		return volumemeta.ListRowMembers(reader, id, firstBlock)
 	})
 }
 
 // punchForeignBlocks turns the storage.ForeignBlocks of a live extent into erasures, and adds their shards to findings. A
 // build knows no extents, and would otherwise copy those blocks or compute parity from them.
-func (verifier *Verifier) punchForeignBlocks(ctx context.Context, volume *metadata.Volume, extent metadata.Extent, findings planner.Findings) error {
+func (verifier *Verifier) punchForeignBlocks(ctx context.Context, volume *volumemeta.Volume, extent shard.Extent, findings planner.Findings) error {
 	found, err := verifier.Storage.FindForeignBlocks(qos.WithClass(ctx, qos.ClassScrub), extent, volume.Code.DataSlots, verifier.Cluster.GetMap().LocateSources(volume))
 	if err != nil || len(found) == 0 {
 		return err
@@ -136,7 +137,7 @@ func (verifier *Verifier) punchForeignBlocks(ctx context.Context, volume *metada
 // verifyRowMembers calls punchForeignBlocks for each member of the row at firstBlock for which isSelected holds. It ignores
 // members that cannot be decoded.
 func (verifier *Verifier) verifyRowMembers(
-	ctx context.Context, volume *metadata.Volume, firstBlock int64, isSelected func(metadata.Extent) bool, findings planner.Findings,
+	ctx context.Context, volume *volumemeta.Volume, firstBlock int64, isSelected func(shard.Extent) bool, findings planner.Findings,
 ) error {
 	members, err := ListRowMembers(ctx, verifier.Leader, volume.ID, firstBlock)
 	for _, member := range members {
@@ -151,13 +152,13 @@ func (verifier *Verifier) verifyRowMembers(
 }
 
 // VerifyDataShards returns the data shards that differ from the extents in ranges, which violate a parity equation.
-func (verifier *Verifier) VerifyDataShards(ctx context.Context, volume *metadata.Volume, ranges shard.Ranges) (planner.Findings, error) {
+func (verifier *Verifier) VerifyDataShards(ctx context.Context, volume *volumemeta.Volume, ranges shard.Ranges) (planner.Findings, error) {
 	firstBlocks, err := tablet.View(ctx, verifier.Leader, func(reader tablet.Reader) ([]int64, error) {
-		return metadata.ListOverlappingRows(reader, volume.ID, ranges)
+		return volumemeta.ListOverlappingRows(reader, volume.ID, ranges)
 	})
 	findings := planner.Findings{}
 	for _, block := range firstBlocks {
-		if err := verifier.verifyRowMembers(ctx, volume, block, func(metadata.Extent) bool { return true }, findings); err != nil {
+		if err := verifier.verifyRowMembers(ctx, volume, block, func(shard.Extent) bool { return true }, findings); err != nil {
 			return nil, err
 		}
 	}

@@ -4,6 +4,7 @@ package volumeapi
 import (
 	"restripe/internal/base/topology"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/shard"
 	"restripe/internal/tablet"
 )
@@ -13,7 +14,7 @@ const ReportDamage tablet.Method[DamageReport, metadata.Empty] = "controller.Rep
 
 // DamageReport names a shard of the extent's volume that failed its checksums within the extent, or differs from its digest.
 type DamageReport struct {
-	Extent      metadata.Extent
+	Extent      shard.Extent
 	ShardNumber uint32
 }
 
@@ -24,14 +25,14 @@ const ReserveBlocks tablet.Method[ReservationRequest, Reservation] = "controller
 type ReservationRequest struct {
 	BlockCount int64
 	Avoided    []topology.NodeID
-	Kind       metadata.VolumeKind
+	Kind       volumemeta.VolumeKind
 	// UsedBlockCount is the number of blocks of Kind in the tablet that the gateway has given to rows since its last request.
 	UsedBlockCount int64
 }
 
 // Reservation is a range of blocks that only its holder may write, once.
 type Reservation struct {
-	Volume metadata.Volume
+	Volume volumemeta.Volume
 	Blocks shard.Range
 	// OpenTarget is the number of volumes over which the tablet spreads the rows of gateways.
 	OpenTarget int

@@ -25,6 +25,7 @@ import (
 	"restripe/internal/control/reporting"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/shard"
 	"restripe/internal/tablet"
 )
@@ -71,7 +72,7 @@ type View struct {
 
 // Entry is the cached state of one volume.
 type Entry struct {
-	State metadata.VolumeState
+	State volumemeta.VolumeState
 	// HasTriedRepair means that a worker has tested the assumption of planner.Classify since a node of the volume changed.
 	HasTriedRepair bool
 	// layout is nil if state or one of its nodes has changed since the last decision.
@@ -87,7 +88,7 @@ type Entry struct {
 // updateReclaimedEpoch precedes every change of the entry's state or step.
 func (entry *Entry) updateReclaimedEpoch(scheduledEpoch uint64) {
 	// The backlog omits a shard that has missed a punch while its node is down.
-	hasMissedPunch := func(file metadata.Shard) bool { return !file.IsTrimmed && !file.HasAllPunches }
+	hasMissedPunch := func(file volumemeta.Shard) bool { return !file.IsTrimmed && !file.HasAllPunches }
 	mayHaveGarbage := entry.decidedAt.IsZero() || entry.summary.collection.VolumeCount > 0 ||
 		entry.State.IsSealed && entry.State.ContainsShard(hasMissedPunch)
 	if !mayHaveGarbage {
@@ -225,8 +226,8 @@ func (view *View) loadStates(reader tablet.Reader, ids []shard.VolumeID) (err er
 			ids = append(ids, id)
 		}
 	}
-	var states []metadata.VolumeState
-	listNewStates := func() { states, err = metadata.ListVolumeStates(reader, view.nextID) }
+	var states []volumemeta.VolumeState
+	listNewStates := func() { states, err = volumemeta.ListVolumeStates(reader, view.nextID) }
 	if view.Environment.Map.Version == 0 {
 		view.limiter.runBulkWork(listNewStates)
 	} else {
@@ -236,7 +237,7 @@ func (view *View) loadStates(reader tablet.Reader, ids []shard.VolumeID) (err er
 		return err
 	}
 	for _, id := range ids {
-		if state, err := metadata.ReadVolumeState(reader, id); err == nil {
+		if state, err := volumemeta.ReadVolumeState(reader, id); err == nil {
 			states = append(states, state)
 		} else if errors.Is(err, errkind.NotFound) {
 			delete(view.Entries, id)
@@ -288,7 +289,7 @@ func newConfigFilter(previous cluster.Config, current *cluster.Map) func(*Entry)
 			changedCohorts[cohort] = true
 		}
 	}
-	isInChangedCohort := func(entry metadata.Shard) bool { return changedCohorts[current.Nodes[entry.Node].Cohort] }
+	isInChangedCohort := func(entry volumemeta.Shard) bool { return changedCohorts[current.Nodes[entry.Node].Cohort] }
 	return func(entry *Entry) bool {
 		isSettled := entry.State.IsSealed && entry.Step.IsIdle() && entry.summary.conversion.VolumeCount == 0
 		return !isSettled || len(changedCohorts) > 0 && entry.State.ContainsShard(isInChangedCohort)
@@ -304,7 +305,7 @@ func (view *View) UpdateDecisions(environment planner.Environment, failures map[
 	hasCapacityChanged := !previous.Map.HasSameNodes(environment.Map) || !maps.Equal(previous.WriteFailures, environment.WriteFailures)
 	hasFitChanged := !previous.Map.HasSameFittedProfiles(environment.Map)
 	maxAge := min(maxDecisionAge, environment.Map.Settings.ScrubInterval/100)
-	isOnChangedNode := func(entry metadata.Shard) bool { return changedNodes[entry.Node] }
+	isOnChangedNode := func(entry volumemeta.Shard) bool { return changedNodes[entry.Node] }
 	// Free space decides on a relocation only if the cluster has enough racks.
 	hasEnoughRacks := map[erasure.Profile]bool{}
 	mayRelocate := func(profile erasure.Profile) bool {

@@ -12,7 +12,7 @@ import (
 	"restripe/internal/control/planner"
 	"restripe/internal/control/reporting"
 	"restripe/internal/erasure"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/shard"
 )
 
@@ -74,7 +74,7 @@ type layoutSummary struct {
 	isShared       bool
 }
 
-func summarizeLayout(clusterMap *cluster.Map, state metadata.VolumeState) *layoutSummary {
+func summarizeLayout(clusterMap *cluster.Map, state volumemeta.VolumeState) *layoutSummary {
 	layout := &layoutSummary{
 		faultTolerance: planner.GetFaultTolerance(clusterMap, state), profileName: state.Profile.String(),
 		isRackTolerant: planner.IsRackTolerant(clusterMap, &state.Volume),
@@ -93,7 +93,7 @@ func summarizeLayout(clusterMap *cluster.Map, state metadata.VolumeState) *layou
 // volumeSummary is the rest of that share.
 type volumeSummary struct {
 	isOffPolicy, isOverridden bool
-	remaining                 metadata.ConversionTotals
+	remaining                 volumemeta.ConversionTotals
 	retiringBytes             int64
 	// createdInWaveAt is zero if the volume's data may precede the latest wave, as that of any packed volume does.
 	createdInWaveAt                       time.Time
@@ -102,7 +102,7 @@ type volumeSummary struct {
 	waveCohorts []string
 }
 
-func summarizeVolume(clusterMap *cluster.Map, state metadata.VolumeState, layout *layoutSummary, step planner.Step) volumeSummary {
+func summarizeVolume(clusterMap *cluster.Map, state volumemeta.VolumeState, layout *layoutSummary, step planner.Step) volumeSummary {
 	required := clusterMap.GetPolicyProfile(state.ListSlotNodes())
 	summary := volumeSummary{isOffPolicy: required != state.Profile, isOverridden: required != clusterMap.GetPolicy(layout.primaryCohort).Profile}
 	summary.addBacklogs(clusterMap, state, step)
@@ -110,8 +110,8 @@ func summarizeVolume(clusterMap *cluster.Map, state metadata.VolumeState, layout
 	return summary
 }
 
-func (summary *volumeSummary) addBacklogs(clusterMap *cluster.Map, state metadata.VolumeState, step planner.Step) {
-	isUnhealthy := func(entry metadata.Shard) bool { return !clusterMap.IsShardHealthy(entry) }
+func (summary *volumeSummary) addBacklogs(clusterMap *cluster.Map, state volumemeta.VolumeState, step planner.Step) {
+	isUnhealthy := func(entry volumemeta.Shard) bool { return !clusterMap.IsShardHealthy(entry) }
 	// An audit of healthy shards only frees blocks. One follows every seal, so a cluster under writes always has some.
 	isDegraded := slices.ContainsFunc(state.Shards, isUnhealthy) || step.Action == planner.Audit && slices.ContainsFunc(step.Shards, isUnhealthy)
 	isRepairing := step.Class == qos.ClassRepair && !step.IsMove || state.Operation.IsRepair()
@@ -131,7 +131,7 @@ func (summary *volumeSummary) addBacklogs(clusterMap *cluster.Map, state metadat
 	}
 }
 
-func (summary *volumeSummary) addWaveProgress(clusterMap *cluster.Map, state metadata.VolumeState, step planner.Step) {
+func (summary *volumeSummary) addWaveProgress(clusterMap *cluster.Map, state volumemeta.VolumeState, step planner.Step) {
 	requested, isSelected := clusterMap.GetWaveProfile(&state.Volume)
 	isConverting := state.Operation != nil && state.Operation.Profile != requested || state.Suspended != nil
 	if !isSelected || state.Profile == requested && state.RetiringProfile == nil && !isConverting {
@@ -152,7 +152,7 @@ func (summary *volumeSummary) addWaveProgress(clusterMap *cluster.Map, state met
 			summary.waveCohorts = append(summary.waveCohorts, cohort)
 		}
 	}
-	if state.CreationWave == clusterMap.Wave.ID && state.Kind != metadata.PackedVolume && !clusterMap.IsBelowPolicy(&state.Volume) {
+	if state.CreationWave == clusterMap.Wave.ID && state.Kind != volumemeta.PackedVolume && !clusterMap.IsBelowPolicy(&state.Volume) {
 		summary.createdInWaveAt = state.CreatedAt
 	}
 }
@@ -174,7 +174,7 @@ func (entry *Entry) addToSummary(summary *reporting.Summary) {
 	summary.Repair.AddBacklog(volume.repair)
 	summary.Scrub.AddBacklog(volume.scrub)
 	summary.Packing.AddSummary(reporting.PackingSummary{UnpackedBytes: usage.UnpackedBytes, DeadBytes: usage.DeadBytes})
-	if entry.State.Kind == metadata.PackedVolume {
+	if entry.State.Kind == volumemeta.PackedVolume {
 		summary.PackedOldCopyBytes += usage.OldCopyBytes
 	}
 	summary.StoredBytes += entry.layout.storedBytes
@@ -222,17 +222,17 @@ type exposure struct {
 	isRackVulnerable bool
 }
 
-func getExposure(clusterMap *cluster.Map, state *metadata.VolumeState, layout *layoutSummary) exposure {
+func getExposure(clusterMap *cluster.Map, state *volumemeta.VolumeState, layout *layoutSummary) exposure {
 	if layout.faultTolerance >= state.Profile.ParityCount && len(state.Retiring) == 0 {
 		return exposure{isRackVulnerable: !layout.isRackTolerant}
 	}
 	var reachable []erasure.Shard
-	var intact []metadata.Shard
+	var intact []volumemeta.Shard
 	for _, entry := range state.ListCommittedShards() {
-		if clusterMap.Nodes[entry.Node].GetShardState() != cluster.NodeUp || entry.Damage == metadata.Inconsistent {
+		if clusterMap.Nodes[entry.Node].GetShardState() != cluster.NodeUp || entry.Damage == volumemeta.Inconsistent {
 			continue
 		}
-		if reachable = append(reachable, erasure.Shard{Role: entry.Role, Node: uint64(entry.Node)}); entry.Damage == metadata.Intact {
+		if reachable = append(reachable, erasure.Shard{Role: entry.Role, Node: uint64(entry.Node)}); entry.Damage == volumemeta.Intact {
 			intact = append(intact, entry)
 		}
 	}

@@ -15,7 +15,7 @@ import (
 	"restripe/internal/control/planner"
 	"restripe/internal/control/reporting"
 	"restripe/internal/erasure"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 )
 
 func TestAuditAwaitsRepairOnlyForAnUnhealthyShard(t *testing.T) {
@@ -114,7 +114,7 @@ func TestBlockedConversionBlocksNoOtherBacklog(t *testing.T) {
 func TestCollectionBacklogOmitsDestinationOfLaterRequest(t *testing.T) {
 	index := newTestIndex(controltest.RackCount*controltest.CohortCount, 1)
 	state, environment := index.Entries[0].State, index.Environment
-	state.Kind, state.IsSealed, state.CreationCollectionEpoch, environment.Map.CollectionEpoch = metadata.PackedVolume, false, 2, 3
+	state.Kind, state.IsSealed, state.CreationCollectionEpoch, environment.Map.CollectionEpoch = volumemeta.PackedVolume, false, 2, 3
 	for movingEpoch, expectedCount := range map[uint64]int{0: 1, 2: 0, 3: 1} {
 		environment.MovingEpoch = movingEpoch
 		var summary volumeSummary
@@ -163,10 +163,10 @@ func TestCollectionAwaitsOnlyTheVolumesThatMayHoldItsGarbage(t *testing.T) {
 func TestCollectionAwaitsTheTrimOfADestinationThatFollowsTheRequest(t *testing.T) {
 	index := newTestIndex(controltest.RackCount*controltest.CohortCount, 1)
 	state, environment := index.Entries[0].State, index.Environment
-	state.Kind, state.CreationCollectionEpoch, environment.Map.CollectionEpoch = metadata.PackedVolume, 2, 2
+	state.Kind, state.CreationCollectionEpoch, environment.Map.CollectionEpoch = volumemeta.PackedVolume, 2, 2
 	state.Shards[0].IsTrimmed = false
 	// The repair precedes the audit.
-	state.Shards[1].Damage = metadata.Incomplete
+	state.Shards[1].Damage = volumemeta.Incomplete
 	step := planner.Decide(state, environment)
 	require.Equal(t, planner.Begin, step.Action)
 	var summary volumeSummary
@@ -188,7 +188,7 @@ func TestWaveAwaitsCopyThatKeptTheWiderProfile(t *testing.T) {
 		require.Equal(t, 1, summary.conversion.VolumeCount)
 		require.Equal(t, profile == wide, summary.createdInWaveAt.IsZero(), "a volume of profile %s", profile)
 
-		state.Kind, summary = metadata.PackedVolume, volumeSummary{}
+		state.Kind, summary = volumemeta.PackedVolume, volumeSummary{}
 		summary.addWaveProgress(&clusterMap, state, planner.Step{})
 		require.Zero(t, summary.createdInWaveAt, "a packed volume of profile %s", profile)
 	}

@@ -5,7 +5,7 @@ import (
 
 	"restripe/internal/base/qos"
 	"restripe/internal/cluster"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/shard"
 	"restripe/internal/storage"
 	"restripe/internal/storage/build"
@@ -27,7 +27,7 @@ const (
 
 // SizeOperationBatches sizes the batches for the link of the operation's first target. A move may have that link to
 // itself, whereas a wave or a repair occupies the other nodes of the link too.
-func SizeOperationBatches(clusterMap *cluster.Map, operation *metadata.Operation) (batchBlocks int64, batchCount int) {
+func SizeOperationBatches(clusterMap *cluster.Map, operation *volumemeta.Operation) (batchBlocks int64, batchCount int) {
 	target, linkNodeCount := clusterMap.Nodes[operation.Pending[0].Node], 1
 	if !operation.IsMove() {
 		linkNodeCount = clusterMap.CountLinkNodes(target)

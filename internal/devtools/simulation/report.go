@@ -10,7 +10,7 @@ import (
 	"restripe/internal/admin"
 	"restripe/internal/base/clock"
 	"restripe/internal/base/qos"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 )
 
 const (
@@ -79,7 +79,7 @@ type WaveReport struct {
 	PlannedSeconds, MinSeconds float64
 	// VolumeCount and Minimum are those of the dry run.
 	VolumeCount int
-	Minimum     metadata.Traffic
+	Minimum     volumemeta.Traffic
 	// The ratios are those of the cluster's own account.
 	NetworkRatio, ReadRatio, WriteRatio float64
 	// WireRatio is NetworkRatio by the simulator's own count, which includes what killed nodes never reported. It

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"restripe/internal/admin"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 )
 
 // YearScript is a year in which cohorts age, disks fail and a cohort retires. Every volume starts as 6+3.
@@ -128,7 +128,7 @@ func (report *YearReport) GetMeanOverhead() float64 {
 }
 
 // SumWaves returns the measured bytes of all waves, their minimum, and those of full rewrites.
-func (report *YearReport) SumWaves() (measured, minimum, fullRewrite metadata.Traffic) {
+func (report *YearReport) SumWaves() (measured, minimum, fullRewrite volumemeta.Traffic) {
 	for _, wave := range report.Waves {
 		measured, minimum = measured.AddTraffic(wave.Measured), minimum.AddTraffic(wave.Minimum)
 		fullRewrite = fullRewrite.AddTraffic(wave.FullRewrite)

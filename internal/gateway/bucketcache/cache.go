@@ -17,6 +17,7 @@ import (
 	"restripe/internal/cluster/mapclient"
 	"restripe/internal/gateway/tabletcall"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/bucketmeta"
 )
 
 const (
@@ -29,7 +30,7 @@ const (
 // Cache holds the bucket records of one gateway. It is safe for concurrent use.
 type Cache struct {
 	cluster *mapclient.Client
-	records *lru.Cache[string, metadata.Bucket]
+	records *lru.Cache[string, bucketmeta.Bucket]
 	// noteRequest is called for each request that resolves a bucket.
 	noteRequest func(context.Context)
 	// changes has the configuration changes that this gateway is finishing.
@@ -40,7 +41,7 @@ type Cache struct {
 
 // New returns an empty cache, whose GetBucket calls noteRequest.
 func New(client *mapclient.Client, noteRequest func(context.Context)) *Cache {
-	records, _ := lru.New[string, metadata.Bucket](bucketCacheSize)
+	records, _ := lru.New[string, bucketmeta.Bucket](bucketCacheSize)
 	return &Cache{cluster: client, records: records, noteRequest: noteRequest}
 }
 
@@ -48,11 +49,11 @@ func New(client *mapclient.Client, noteRequest func(context.Context)) *Cache {
 func (cache *Cache) EvictBucket(name string) { cache.records.Remove(name) }
 
 // FetchBucket and GetBucket are the only sources of bucket records. They return only those of the customer in ctx.
-func (cache *Cache) FetchBucket(ctx context.Context, name string) (metadata.Bucket, error) {
+func (cache *Cache) FetchBucket(ctx context.Context, name string) (bucketmeta.Bucket, error) {
 	known, _ := cache.records.Peek(name)
-	request := metadata.RefreshRequest{Name: name, ID: known.ID, DirectoryVersion: known.Directory.Version}
-	bucket, err := tabletcall.Invoke(ctx, cache.cluster, metadata.RefreshBucket, metadata.RootTablet, request)
-	if errors.Is(err, metadata.ErrNoSuchBucket) {
+	request := bucketmeta.RefreshRequest{Name: name, ID: known.ID, DirectoryVersion: known.Directory.Version}
+	bucket, err := tabletcall.Invoke(ctx, cache.cluster, bucketmeta.RefreshBucket, metadata.RootTablet, request)
+	if errors.Is(err, bucketmeta.ErrNoSuchBucket) {
 		cache.records.Remove(name)
 	}
 	if err != nil {
@@ -66,16 +67,16 @@ func (cache *Cache) FetchBucket(ctx context.Context, name string) (metadata.Buck
 	}
 	// A cached configuration could be stale, and its lifecycle rules can have 1 MiB. Each write confirms Encryption.
 	cached := bucket
-	cached.Configuration = metadata.Configuration{Encryption: bucket.Configuration.Encryption}
+	cached.Configuration = bucketmeta.Configuration{Encryption: bucket.Configuration.Encryption}
 	cache.records.Add(name, cached)
 	if bucket.Owner != access.GetCustomer(ctx) {
-		return metadata.Bucket{}, access.ErrForeignBucket.Errorf("bucket %q belongs to another customer", name)
+		return bucketmeta.Bucket{}, access.ErrForeignBucket.Errorf("bucket %q belongs to another customer", name)
 	}
 	return bucket, nil
 }
 
 // GetBucket may return a stale record, whose Configuration has only Encryption.
-func (cache *Cache) GetBucket(ctx context.Context, name string) (metadata.Bucket, error) {
+func (cache *Cache) GetBucket(ctx context.Context, name string) (bucketmeta.Bucket, error) {
 	cache.noteRequest(ctx)
 	if bucket, isCached := cache.records.Get(name); isCached && bucket.Owner == access.GetCustomer(ctx) {
 		return bucket, nil
@@ -85,13 +86,13 @@ func (cache *Cache) GetBucket(ctx context.Context, name string) (metadata.Bucket
 
 // IsBucketError reports whether a tablet has refused a request because of the state of the bucket's marker.
 func IsBucketError(err error) bool {
-	return errors.Is(err, metadata.ErrNoSuchBucket) || errors.Is(err, metadata.ErrBucketClosed) ||
-		errors.Is(err, metadata.ErrBucketFrozen) || errors.Is(err, metadata.ErrKeyMoved)
+	return errors.Is(err, bucketmeta.ErrNoSuchBucket) || errors.Is(err, metadata.ErrBucketClosed) ||
+		errors.Is(err, bucketmeta.ErrBucketFrozen) || errors.Is(err, metadata.ErrKeyMoved)
 }
 
 // WithBucket runs operation on the cached record of a bucket, and again if a tablet finds that record stale.
 // An attempt that has lost to a transfer, a new deletion or a change of the configuration does not count.
-func WithBucket[Result any](ctx context.Context, cache *Cache, name string, operation func(metadata.Bucket) (Result, error)) (result Result, err error) {
+func WithBucket[Result any](ctx context.Context, cache *Cache, name string, operation func(bucketmeta.Bucket) (Result, error)) (result Result, err error) {
 	bucket, err := cache.GetBucket(ctx, name)
 	var movedAt time.Time
 	for attempt := 0; err == nil; attempt++ {
@@ -117,7 +118,7 @@ func WithBucket[Result any](ctx context.Context, cache *Cache, name string, oper
 		if errors.Is(err, metadata.ErrBucketClosed) {
 			_ = cache.CancelDeletion(ctx, bucket)
 		}
-		previous, isFrozen := bucket, errors.Is(err, metadata.ErrBucketFrozen)
+		previous, isFrozen := bucket, errors.Is(err, bucketmeta.ErrBucketFrozen)
 		if bucket, err = cache.FetchBucket(ctx, name); err == nil && isFrozen {
 			err = cache.FinishChange(ctx, bucket)
 		}
@@ -128,19 +129,19 @@ func WithBucket[Result any](ctx context.Context, cache *Cache, name string, oper
 	return result, err
 }
 
-// ConfirmBucket fails with metadata.ErrNoSuchBucket unless the bucket still exists. It then existed during all
+// ConfirmBucket fails with bucketmeta.ErrNoSuchBucket unless the bucket still exists. It then existed during all
 // earlier calls, which validates the answers of tablets whose markers were closed.
-func (cache *Cache) ConfirmBucket(ctx context.Context, bucket metadata.Bucket) error {
+func (cache *Cache) ConfirmBucket(ctx context.Context, bucket bucketmeta.Bucket) error {
 	current, err := cache.FetchBucket(ctx, bucket.Name)
 	if err == nil && current.ID != bucket.ID {
-		err = metadata.ErrNoSuchBucket.Errorf("bucket %q was deleted", bucket.Name)
+		err = bucketmeta.ErrNoSuchBucket.Errorf("bucket %q was deleted", bucket.Name)
 	}
 	return err
 }
 
 // ResolveClosedMarker replaces metadata.ErrBucketClosed with emptyErr, the outcome in a tablet without objects.
 // A request that adds no object thereby leaves a deletion of its bucket running.
-func (cache *Cache) ResolveClosedMarker(ctx context.Context, bucket metadata.Bucket, err, emptyErr error) error {
+func (cache *Cache) ResolveClosedMarker(ctx context.Context, bucket bucketmeta.Bucket, err, emptyErr error) error {
 	if !errors.Is(err, metadata.ErrBucketClosed) {
 		return err
 	}

@@ -8,7 +8,7 @@ import (
 	"restripe/internal/base/clock"
 	"restripe/internal/base/errkind"
 	"restripe/internal/gateway/tabletcall"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/bucketmeta"
 )
 
 const (
@@ -23,8 +23,8 @@ const (
 // key. The root ends each batch of a transfer with a new version. All requests that wait for it share one poll.
 // firstRefusalAt bounds the wait for a stuck batch while those of other transfers end.
 func (cache *Cache) waitForDirectory(
-	ctx context.Context, stale metadata.Bucket, firstRefusalAt time.Time,
-) (metadata.Bucket, error) {
+	ctx context.Context, stale bucketmeta.Bucket, firstRefusalAt time.Time,
+) (bucketmeta.Bucket, error) {
 	if time.Since(firstRefusalAt) > 2*directoryTimeout {
 		return stale, newStuckTransferError(stale)
 	}
@@ -43,7 +43,7 @@ func (cache *Cache) waitForDirectory(
 }
 
 // pollDirectory leaves the later record in the cache.
-func (cache *Cache) pollDirectory(ctx context.Context, stale metadata.Bucket) error {
+func (cache *Cache) pollDirectory(ctx context.Context, stale bucketmeta.Bucket) error {
 	for startedAt := time.Now(); time.Since(startedAt) < directoryTimeout; {
 		if bucket, err := cache.FetchBucket(ctx, stale.Name); err != nil || hasLaterDirectory(bucket, stale) {
 			return err
@@ -56,11 +56,11 @@ func (cache *Cache) pollDirectory(ctx context.Context, stale metadata.Bucket) er
 	return newStuckTransferError(stale)
 }
 
-func newStuckTransferError(bucket metadata.Bucket) error {
+func newStuckTransferError(bucket bucketmeta.Bucket) error {
 	return errkind.Unavailable.Errorf(
 		"a transfer of keys of bucket %q has made no progress for %s", bucket.Name, directoryTimeout)
 }
 
-func hasLaterDirectory(bucket, stale metadata.Bucket) bool {
+func hasLaterDirectory(bucket, stale bucketmeta.Bucket) bool {
 	return bucket.ID != stale.ID || bucket.Directory.Version > stale.Directory.Version
 }

@@ -13,6 +13,7 @@ import (
 	"restripe/internal/base/errkind"
 	"restripe/internal/gateway/object"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/bucketmeta"
 	"restripe/internal/tablet"
 )
 
@@ -68,7 +69,7 @@ func (g *gateway) createUpload(key string) object.UploadAddress {
 func testDeletionUnderReads(t *testing.T, c *testCluster) {
 	reader, deleter := c.startGateway(t), c.startGateway(t)
 	for range 10 {
-		require.NoError(t, deleter.CreateBucket(deleter.ctx, deleter.bucket, metadata.Configuration{}))
+		require.NoError(t, deleter.CreateBucket(deleter.ctx, deleter.bucket, bucketmeta.Configuration{}))
 		upload := deleter.createUpload("key")
 		var readers sync.WaitGroup
 		var isStopped atomic.Bool
@@ -76,7 +77,7 @@ func testDeletionUnderReads(t *testing.T, c *testCluster) {
 			readers.Go(func() {
 				for !isStopped.Load() {
 					for _, err := range reader.readEmptyBucket(upload) {
-						assert.Equal(t, metadata.ErrNoSuchBucket, errkind.GetKind(err), "error: %v", err)
+						assert.Equal(t, bucketmeta.ErrNoSuchBucket, errkind.GetKind(err), "error: %v", err)
 					}
 				}
 			})
@@ -93,10 +94,10 @@ func callTablet[Request, Response any](g *gateway, method tablet.Method[Request,
 }
 
 // listDeletionSteps returns the calls with which a gateway deletes bucket.
-func (g *gateway) listDeletionSteps(bucket metadata.Bucket) (steps []func() error) {
-	appendRootStep := func(step metadata.DeletionStep) {
+func (g *gateway) listDeletionSteps(bucket bucketmeta.Bucket) (steps []func() error) {
+	appendRootStep := func(step bucketmeta.DeletionStep) {
 		steps = append(steps, func() (err error) {
-			bucket, err = callTablet(g, metadata.AdvanceDeletion, metadata.RootTablet, metadata.DeletionRequest{Bucket: bucket, Step: step})
+			bucket, err = callTablet(g, bucketmeta.AdvanceDeletion, metadata.RootTablet, bucketmeta.DeletionRequest{Bucket: bucket, Step: step})
 			return err
 		})
 	}
@@ -108,18 +109,18 @@ func (g *gateway) listDeletionSteps(bucket metadata.Bucket) (steps []func() erro
 			})
 		}
 	}
-	appendRootStep(metadata.BeginDeletion)
+	appendRootStep(bucketmeta.BeginDeletion)
 	appendMarkerSteps(metadata.CloseMarker)
-	appendRootStep(metadata.FinishDeletion)
+	appendRootStep(bucketmeta.FinishDeletion)
 	appendMarkerSteps(metadata.RemoveMarker)
 	return steps
 }
 
 // requireNoMarkers relies on a listing, which tells a missing marker from an open or closed one.
-func (g *gateway) requireNoMarkers(bucket metadata.Bucket) {
+func (g *gateway) requireNoMarkers(bucket bucketmeta.Bucket) {
 	for _, id := range bucket.Tablets {
 		_, err := callTablet(g, metadata.ListObjects, id, metadata.ListRequest{Bucket: bucket.ID})
-		requireKind(g.t, metadata.ErrNoSuchBucket, err)
+		requireKind(g.t, bucketmeta.ErrNoSuchBucket, err)
 	}
 }
 
@@ -131,15 +132,15 @@ func testInterruptedDeletion(t *testing.T, c *testCluster) {
 			g, other := c.startGateway(t), c.startGateway(t)
 			g.bucket = fmt.Sprint("interrupted-", doneCount, isResumed)
 			other.bucket = g.bucket
-			require.NoError(t, g.CreateBucket(g.ctx, g.bucket, metadata.Configuration{}))
+			require.NoError(t, g.CreateBucket(g.ctx, g.bucket, bucketmeta.Configuration{}))
 			upload := g.createUpload("key")
-			bucket, err := callTablet(g, metadata.GetBucket, metadata.RootTablet, g.bucket)
+			bucket, err := callTablet(g, bucketmeta.GetBucket, metadata.RootTablet, g.bucket)
 			require.NoError(t, err)
 			steps := g.listDeletionSteps(bucket)
 			require.NoError(t, runSteps(steps[:doneCount]))
 			switch {
 			case doneCount >= finishStepCount:
-				require.NoError(t, other.CreateBucket(g.ctx, g.bucket, metadata.Configuration{}))
+				require.NoError(t, other.CreateBucket(g.ctx, g.bucket, bucketmeta.Configuration{}))
 				require.NoError(t, other.putBytes("key", []byte("new")))
 				g.requireBytes("key", nil, []byte("new"))
 				require.NoError(t, c.admin.CollectGarbage(c.ctx, true))
@@ -174,8 +175,8 @@ func testInterruptedCreation(t *testing.T, c *testCluster) {
 	g := c.startGateway(t)
 	clusterMap, err := g.cluster.SyncMap(g.ctx)
 	require.NoError(t, err)
-	bucket := metadata.Bucket{Name: g.bucket, ID: metadata.BucketID(metadata.NewContentID()), Tablets: clusterMap.ListObjectTablets()}
-	bucket.CreationEpoch, err = callTablet(g, metadata.GetCreationEpoch, metadata.RootTablet, metadata.Empty{})
+	bucket := bucketmeta.Bucket{Name: g.bucket, ID: bucketmeta.BucketID(metadata.NewContentID()), Tablets: clusterMap.ListObjectTablets()}
+	bucket.CreationEpoch, err = callTablet(g, bucketmeta.GetCreationEpoch, metadata.RootTablet, metadata.Empty{})
 	require.NoError(t, err)
 	for _, id := range bucket.Tablets {
 		_, err := callTablet(g, metadata.UpdateMarker, id, metadata.MarkerRequest{Bucket: bucket.ID, Action: metadata.CreateMarker})
@@ -183,7 +184,7 @@ func testInterruptedCreation(t *testing.T, c *testCluster) {
 	}
 	require.NoError(t, c.admin.CollectGarbage(c.ctx, true))
 	g.requireNoMarkers(bucket)
-	_, err = callTablet(g, metadata.CreateBucket, metadata.RootTablet, bucket)
+	_, err = callTablet(g, bucketmeta.CreateBucket, metadata.RootTablet, bucket)
 	requireKind(t, errkind.Conflict, err)
 
 	var collection sync.WaitGroup
@@ -191,7 +192,7 @@ func testInterruptedCreation(t *testing.T, c *testCluster) {
 	collection.Go(func() { assert.NoError(t, c.admin.CollectGarbage(c.ctx, true)) })
 	for index := range 20 {
 		g.bucket = fmt.Sprint("created-", index)
-		require.NoError(t, g.Store.CreateBucket(g.ctx, g.bucket, metadata.Configuration{}))
+		require.NoError(t, g.Store.CreateBucket(g.ctx, g.bucket, bucketmeta.Configuration{}))
 		_, err := g.ListObjects(g.ctx, g.bucket, metadata.ListQuery{Limit: 1})
 		require.NoError(t, err)
 	}

@@ -23,6 +23,7 @@ import (
 	"restripe/internal/devtools/devcluster"
 	"restripe/internal/gateway/object"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/bucketmeta"
 	"restripe/internal/rpc"
 	"restripe/internal/server"
 )
@@ -148,7 +149,7 @@ func (c *testCluster) startGatewayWithDialer(t *testing.T, dialer rpc.Dialer) *g
 }
 
 // CreateBucket also gives keys to every tablet.
-func (g *gateway) CreateBucket(ctx context.Context, name string, configuration metadata.Configuration) error {
+func (g *gateway) CreateBucket(ctx context.Context, name string, configuration bucketmeta.Configuration) error {
 	if err := g.Store.CreateBucket(ctx, name, configuration); err != nil {
 		return err
 	}
@@ -158,7 +159,7 @@ func (g *gateway) CreateBucket(ctx context.Context, name string, configuration m
 // createBucket returns a new gateway, on which it has created the bucket of the test.
 func (c *testCluster) createBucket(t *testing.T) *gateway {
 	g := c.startGateway(t)
-	require.NoError(t, g.CreateBucket(g.ctx, g.bucket, metadata.Configuration{}))
+	require.NoError(t, g.CreateBucket(g.ctx, g.bucket, bucketmeta.Configuration{}))
 	return g
 }
 

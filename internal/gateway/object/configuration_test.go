@@ -13,10 +13,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/bucketmeta"
 	"restripe/internal/metadata/lifecycle"
 )
 
-var enableVersioning = metadata.ConfigurationChange{Field: metadata.VersioningField, Values: metadata.Configuration{Versioning: metadata.VersioningEnabled}}
+var enableVersioning = bucketmeta.ConfigurationChange{Field: bucketmeta.VersioningField, Values: bucketmeta.Configuration{Versioning: bucketmeta.VersioningEnabled}}
 
 func (g *gateway) isPutVersioned(key string) bool {
 	version, err := g.putBody(key, newBody([]byte(key)), metadata.WriteCondition{})
@@ -29,7 +30,7 @@ func testChangeTakesEffectAtOneInstant(t *testing.T, c *testCluster) {
 	changer, writer := c.startGateway(t), c.startGateway(t)
 	for round := range 10 {
 		writer.bucket = fmt.Sprint(t.Name(), round)
-		require.NoError(t, changer.CreateBucket(c.ctx, writer.bucket, metadata.Configuration{}))
+		require.NoError(t, changer.CreateBucket(c.ctx, writer.bucket, bucketmeta.Configuration{}))
 		var isObserved atomic.Bool
 		var clients sync.WaitGroup
 		for index := range 6 {
@@ -48,16 +49,16 @@ func testChangeTakesEffectAtOneInstant(t *testing.T, c *testCluster) {
 	}
 }
 
-func (g *gateway) beginChange(change metadata.ConfigurationChange) metadata.Bucket {
-	bucket, err := metadata.GetBucket.Call(g.ctx, g.cluster.Router, metadata.RootTablet, g.bucket)
+func (g *gateway) beginChange(change bucketmeta.ConfigurationChange) bucketmeta.Bucket {
+	bucket, err := bucketmeta.GetBucket.Call(g.ctx, g.cluster.Router, metadata.RootTablet, g.bucket)
 	require.NoError(g.t, err)
-	bucket, err = metadata.BeginChange.Call(g.ctx, g.cluster.Router, metadata.RootTablet, metadata.ChangeRequest{Name: g.bucket, ID: bucket.ID, ConfigurationChange: change})
+	bucket, err = bucketmeta.BeginChange.Call(g.ctx, g.cluster.Router, metadata.RootTablet, bucketmeta.ChangeRequest{Name: g.bucket, ID: bucket.ID, ConfigurationChange: change})
 	require.NoError(g.t, err)
 	return bucket
 }
 
 // interruptChange leaves the state of a gateway that has crashed after stepCount marker updates.
-func (g *gateway) interruptChange(change metadata.ConfigurationChange, stepCount int) {
+func (g *gateway) interruptChange(change bucketmeta.ConfigurationChange, stepCount int) {
 	bucket := g.beginChange(change)
 	for step := range stepCount {
 		partial := bucket
@@ -93,15 +94,15 @@ func testInterruptedChange(t *testing.T, c *testCluster) {
 	for stepCount := range 2*tabletCount + 1 {
 		for _, isReadFirst := range []bool{false, true} {
 			g.bucket = fmt.Sprint(t.Name(), stepCount, isReadFirst)
-			require.NoError(t, g.CreateBucket(g.ctx, g.bucket, metadata.Configuration{}))
+			require.NoError(t, g.CreateBucket(g.ctx, g.bucket, bucketmeta.Configuration{}))
 			g.interruptChange(enableVersioning, stepCount)
 			if isReadFirst {
 				configuration, err := g.GetConfiguration(g.ctx, g.bucket)
 				require.NoError(t, err)
-				require.Equal(t, metadata.VersioningEnabled, configuration.Versioning)
+				require.Equal(t, bucketmeta.VersioningEnabled, configuration.Versioning)
 			}
 			require.True(t, g.requireNoReversion(isReadFirst) || stepCount == 0, "the puts did not finish the change after %d steps", stepCount)
-			require.NoError(t, g.ChangeConfiguration(g.ctx, g.bucket, metadata.ConfigurationChange{Field: metadata.TagsField}))
+			require.NoError(t, g.ChangeConfiguration(g.ctx, g.bucket, bucketmeta.ConfigurationChange{Field: bucketmeta.TagsField}))
 		}
 	}
 }
@@ -113,7 +114,7 @@ func testLifecycleFinishesInterruptedChange(t *testing.T, c *testCluster) {
 		require.NoError(t, g.putBytes(fmt.Sprint("key", index), []byte{1}))
 	}
 	rules := lifecycle.Rules{{Status: lifecycle.Enabled, Expiration: &lifecycle.Expiration{Date: new(time.Unix(0, 0))}}}
-	g.interruptChange(metadata.ConfigurationChange{Field: metadata.LifecycleField, Values: metadata.Configuration{Lifecycle: rules}}, tabletCount+1)
+	g.interruptChange(bucketmeta.ConfigurationChange{Field: bucketmeta.LifecycleField, Values: bucketmeta.Configuration{Lifecycle: rules}}, tabletCount+1)
 	require.Eventually(t, func() bool {
 		page, err := g.ListObjects(g.ctx, g.bucket, metadata.ListQuery{Limit: 1})
 		return err == nil && len(page.Entries) == 0

@@ -14,6 +14,7 @@ import (
 
 	"restripe/internal/gateway/object"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/bucketmeta"
 	"restripe/internal/metadata/lifecycle"
 )
 
@@ -71,8 +72,8 @@ func testPartReadDuringOverwrites(t *testing.T, c *testCluster) {
 	require.Contains(t, attributes.body, "<Size>7</Size>")
 }
 
-func (g *gateway) fetchBucket() metadata.Bucket {
-	bucket, err := callTablet(g, metadata.GetBucket, metadata.RootTablet, g.bucket)
+func (g *gateway) fetchBucket() bucketmeta.Bucket {
+	bucket, err := callTablet(g, bucketmeta.GetBucket, metadata.RootTablet, g.bucket)
 	require.NoError(g.t, err)
 	return bucket
 }
@@ -80,7 +81,7 @@ func (g *gateway) fetchBucket() metadata.Bucket {
 // All keys are in one tablet, and have the longest encoding and the largest attributes that S3 allows.
 func testLargestDeleteObjects(t *testing.T, c *testCluster) {
 	g := c.createBucket(t)
-	require.NoError(t, g.changeVersioning(metadata.VersioningEnabled))
+	require.NoError(t, g.changeVersioning(bucketmeta.VersioningEnabled))
 	bucket := g.fetchBucket()
 	attributes := metadata.Attributes{Headers: map[string]string{"expires": strings.Repeat("x", 8<<10)}, Tags: map[string]string{}}
 	for index := range 10 {
@@ -149,7 +150,7 @@ func testConcurrentChanges(t *testing.T, c *testCluster) {
 	for index := range 40 {
 		changes.Go(func() {
 			rules := lifecycle.Rules{{ID: fmt.Sprint(index), Status: lifecycle.Enabled, Expiration: &lifecycle.Expiration{Days: new(1)}}}
-			assert.NoError(t, g.ChangeConfiguration(g.ctx, g.bucket, metadata.ConfigurationChange{Field: metadata.LifecycleField, Values: metadata.Configuration{Lifecycle: rules}}))
+			assert.NoError(t, g.ChangeConfiguration(g.ctx, g.bucket, bucketmeta.ConfigurationChange{Field: bucketmeta.LifecycleField, Values: bucketmeta.Configuration{Lifecycle: rules}}))
 		})
 	}
 	changes.Wait()

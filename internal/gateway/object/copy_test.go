@@ -12,6 +12,7 @@ import (
 
 	"restripe/internal/gateway/object"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/bucketmeta"
 )
 
 // The copies exceed both budgets while each holds a share of the other, and their source is deleted before they write.
@@ -49,7 +50,7 @@ func TestCopyToSameKey(t *testing.T) {
 	}
 	t.Parallel()
 	c := startCluster(t)
-	for _, versioning := range []metadata.Versioning{metadata.Unversioned, metadata.VersioningSuspended} {
+	for _, versioning := range []bucketmeta.Versioning{bucketmeta.Unversioned, bucketmeta.VersioningSuspended} {
 		t.Run("NullVersion"+string(versioning), func(t *testing.T) { testNullVersionCopyUndoesNothing(t, c, versioning) })
 	}
 	t.Run("NoncurrentVersion", func(t *testing.T) { testCopyRestoresNoncurrentVersion(t, c) })
@@ -81,7 +82,7 @@ func (g *gateway) getCurrentVersion() metadata.Object {
 	return version
 }
 
-func testNullVersionCopyUndoesNothing(t *testing.T, c *testCluster, versioning metadata.Versioning) {
+func testNullVersionCopyUndoesNothing(t *testing.T, c *testCluster, versioning bucketmeta.Versioning) {
 	g, tags := c.createS3Bucket(t), map[string]string{"state": "new"}
 	require.NoError(t, g.changeVersioning(versioning))
 	require.NoError(t, g.putBytes("key", []byte("old")))
@@ -102,7 +103,7 @@ func testNullVersionCopyUndoesNothing(t *testing.T, c *testCluster, versioning m
 func testCopyRestoresNoncurrentVersion(t *testing.T, c *testCluster) {
 	g, tags := c.createS3Bucket(t), map[string]string{"state": "restored"}
 	require.NoError(t, g.putBytes("key", []byte("null")))
-	require.NoError(t, g.changeVersioning(metadata.VersioningEnabled))
+	require.NoError(t, g.changeVersioning(bucketmeta.VersioningEnabled))
 	require.NoError(t, g.putBytes("key", []byte("first")))
 	firstID := g.getCurrentVersion().VersionID
 

@@ -16,6 +16,7 @@ import (
 	"restripe/internal/gateway/object"
 	"restripe/internal/gateway/writepath"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/bucketmeta"
 )
 
 // encryptingGateway gives each object a data key that wrappingKey wraps.
@@ -234,9 +235,9 @@ func testOutdatedDefaultEncryption(t *testing.T, c *testCluster) {
 		g := c.startGateway(t)
 		outdated, err := g.GetDefaultEncryption(g.ctx, g.bucket)
 		require.NoError(t, err)
-		changed := metadata.Configuration{Encryption: datakey.Policy{Mode: outdated.Mode + 1}}
-		require.NoError(t, other.ChangeConfiguration(g.ctx, g.bucket, metadata.ConfigurationChange{
-			Field: metadata.EncryptionField, Values: changed,
+		changed := bucketmeta.Configuration{Encryption: datakey.Policy{Mode: outdated.Mode + 1}}
+		require.NoError(t, other.ChangeConfiguration(g.ctx, g.bucket, bucketmeta.ConfigurationChange{
+			Field: bucketmeta.EncryptionField, Values: changed,
 		}))
 		requireKind(t, errkind.Unavailable, write(g, &outdated))
 		current, err := g.GetDefaultEncryption(g.ctx, g.bucket)

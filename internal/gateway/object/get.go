@@ -9,6 +9,7 @@ import (
 	"restripe/internal/gateway/bucketcache"
 	"restripe/internal/gateway/readpath"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/bucketmeta"
 )
 
 // maxOpenAttempts bounds the attempts to read one content.
@@ -16,7 +17,7 @@ const maxOpenAttempts = 8
 
 // GetObject opens a version of a key. The first bytes have been read when it returns.
 func (store *Store) GetObject(ctx context.Context, request GetRequest) (*Download, error) {
-	return bucketcache.WithBucket(ctx, store.buckets, request.Bucket, func(bucket metadata.Bucket) (*Download, error) {
+	return bucketcache.WithBucket(ctx, store.buckets, request.Bucket, func(bucket bucketmeta.Bucket) (*Download, error) {
 		lookup := metadata.GetRequest{
 			ObjectAddress: metadata.ObjectAddress{Bucket: bucket.ID, Key: request.Key}, VersionID: request.VersionID,
 			IncludePieces: true, Range: request.Range, Parts: request.Parts,

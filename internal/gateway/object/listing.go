@@ -8,6 +8,8 @@ import (
 	"restripe/internal/gateway/bucketcache"
 	"restripe/internal/gateway/tabletcall"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/bucketmeta"
+	"restripe/internal/metadata/keyspace"
 	"restripe/internal/tablet"
 )
 
@@ -26,7 +28,7 @@ func (lister *lister) listPage(
 	// An attempt continues where the previous one has met a transfer.
 	var page metadata.ListPage
 	var request metadata.ListRequest
-	return bucketcache.WithBucket(ctx, lister.buckets, bucketName, func(bucket metadata.Bucket) (metadata.ListPage, error) {
+	return bucketcache.WithBucket(ctx, lister.buckets, bucketName, func(bucket bucketmeta.Bucket) (metadata.ListPage, error) {
 		if request.Bucket != bucket.ID {
 			page, request = metadata.ListPage{}, metadata.ListRequest{Bucket: bucket.ID, ListQuery: query}
 		}
@@ -54,8 +56,8 @@ func (lister *lister) listPage(
 
 // listFirstRange lists the range in which request begins, and returns the keys that it has covered.
 func (lister *lister) listFirstRange(
-	ctx context.Context, method listMethod, bucket metadata.Bucket, request metadata.ListRequest,
-) (metadata.ListPage, metadata.KeyRange, error) {
+	ctx context.Context, method listMethod, bucket bucketmeta.Bucket, request metadata.ListRequest,
+) (metadata.ListPage, keyspace.KeyRange, error) {
 	keys, shares := bucket.LocateKeys(max(request.Keys.Start, request.GetRemainingKeys().Start))
 	request.Keys = keys
 	listTablet := func(id tablet.ID, request metadata.ListRequest) (metadata.ListPage, error) {
@@ -67,7 +69,7 @@ func (lister *lister) listFirstRange(
 		return page, keys, err
 	}
 	owners := make([]tablet.ID, len(shares))
-	slotsByOwner := map[tablet.ID]metadata.SlotSet{}
+	slotsByOwner := map[tablet.ID]keyspace.SlotSet{}
 	for index, share := range shares {
 		owners[index], slotsByOwner[share.Tablet] = share.Tablet, share.Slots
 	}

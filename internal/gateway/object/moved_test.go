@@ -10,13 +10,15 @@ import (
 	"restripe/internal/base/errkind"
 	"restripe/internal/gateway/object"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/bucketmeta"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/shard"
 	"restripe/internal/tablet"
 )
 
 // getLastExtent returns the extent of the last byte of key, and its tablet.
-func (g *gateway) getLastExtent(key string) (tablet.ID, metadata.Extent) {
-	bucket, err := callTablet(g, metadata.GetBucket, metadata.RootTablet, g.bucket)
+func (g *gateway) getLastExtent(key string) (tablet.ID, shard.Extent) {
+	bucket, err := callTablet(g, bucketmeta.GetBucket, metadata.RootTablet, g.bucket)
 	require.NoError(g.t, err)
 	response, err := callTablet(g, metadata.GetObject, bucket.SelectTablet(key), metadata.GetRequest{
 		ObjectAddress: metadata.ObjectAddress{Bucket: bucket.ID, Key: key}, IncludePieces: true, Range: &metadata.ByteRange{Last: 1, IsSuffix: true},
@@ -32,7 +34,7 @@ func (c *testCluster) packAndDrop(g *gateway, key string) {
 	require.NoError(g.t, c.admin.CollectGarbage(c.ctx, true))
 	_, packed := g.getLastExtent(key)
 	require.True(g.t, packed.IsPacked())
-	_, err := callTablet(g, metadata.GetVolume, id, staged.Volume)
+	_, err := callTablet(g, volumemeta.GetVolume, id, staged.Volume)
 	requireKind(g.t, errkind.NotFound, err)
 }
 
@@ -59,12 +61,12 @@ func testStagedShapes(t *testing.T, c *testCluster) {
 	require.NoError(t, err)
 	for size, expected := range map[int]struct {
 		shape shard.RowShape
-		kind  metadata.VolumeKind
+		kind  volumemeta.VolumeKind
 	}{
-		chunkSize / 2:   {shard.RowShape{ChunkBlocks: 8, UsedSlots: 1}, metadata.StagingVolume},
-		chunkSize/2 + 1: {shard.RowShape{ChunkBlocks: 5, UsedSlots: 2}, metadata.StagingVolume},
-		chunkSize:       {shard.RowShape{ChunkBlocks: 8, UsedSlots: 2}, metadata.StagingVolume},
-		chunkSize + 1:   {shard.RowShape{ChunkBlocks: 2, UsedSlots: 9}, metadata.GeneralVolume},
+		chunkSize / 2:   {shard.RowShape{ChunkBlocks: 8, UsedSlots: 1}, volumemeta.StagingVolume},
+		chunkSize/2 + 1: {shard.RowShape{ChunkBlocks: 5, UsedSlots: 2}, volumemeta.StagingVolume},
+		chunkSize:       {shard.RowShape{ChunkBlocks: 8, UsedSlots: 2}, volumemeta.StagingVolume},
+		chunkSize + 1:   {shard.RowShape{ChunkBlocks: 2, UsedSlots: 9}, volumemeta.GeneralVolume},
 	} {
 		data := generateBytes(1, size)
 		require.NoError(t, g.putBytes("key", data))
@@ -72,7 +74,7 @@ func testStagedShapes(t *testing.T, c *testCluster) {
 		g.requireBytes("key", &metadata.ByteRange{First: 5000, Last: 30_000}, data[5000:30_001])
 		id, extent := g.getLastExtent("key")
 		require.Equal(t, expected.shape, extent.Shape, "size %d", size)
-		volume, err := callTablet(g, metadata.GetVolume, id, extent.Volume)
+		volume, err := callTablet(g, volumemeta.GetVolume, id, extent.Volume)
 		require.NoError(t, err)
 		require.Equal(t, expected.kind, volume.Kind, "size %d", size)
 	}

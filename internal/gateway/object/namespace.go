@@ -8,6 +8,7 @@ import (
 	"restripe/internal/gateway/bucketcache"
 	"restripe/internal/gateway/tabletcall"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/bucketmeta"
 	"restripe/internal/tablet"
 )
 
@@ -29,14 +30,14 @@ func (store *Store) HeadObject(ctx context.Context, bucketName, key string, vers
 func (store *Store) HeadObjectParts(
 	ctx context.Context, bucketName, key string, versionID metadata.VersionID, selection metadata.PartSelection,
 ) (metadata.Object, []metadata.Part, error) {
-	response, err := bucketcache.WithBucket(ctx, store.buckets, bucketName, func(bucket metadata.Bucket) (metadata.GetResponse, error) {
+	response, err := bucketcache.WithBucket(ctx, store.buckets, bucketName, func(bucket bucketmeta.Bucket) (metadata.GetResponse, error) {
 		request := metadata.GetRequest{ObjectAddress: metadata.ObjectAddress{Bucket: bucket.ID, Key: key}, VersionID: versionID, Parts: selection}
 		return store.lookUpObject(ctx, bucket, request)
 	})
 	return response.Object, response.Parts, err
 }
 
-func (store *Store) lookUpObject(ctx context.Context, bucket metadata.Bucket, request metadata.GetRequest) (metadata.GetResponse, error) {
+func (store *Store) lookUpObject(ctx context.Context, bucket bucketmeta.Bucket, request metadata.GetRequest) (metadata.GetResponse, error) {
 	response, err := store.lookUpContent(ctx, bucket.SelectTablet(request.Key), request)
 	if err != nil {
 		err = store.buckets.ResolveClosedMarker(ctx, bucket, tabletcall.ClassifyError(err), metadata.NewMissingError(request.Key, request.VersionID))
@@ -50,7 +51,7 @@ func (store *Store) lookUpObject(ctx context.Context, bucket metadata.Bucket, re
 func (store *Store) ChangeAttribute(
 	ctx context.Context, bucketName, key string, versionID metadata.VersionID, change metadata.AttributeChange,
 ) (metadata.VersionID, error) {
-	return bucketcache.WithBucket(ctx, store.buckets, bucketName, func(bucket metadata.Bucket) (metadata.VersionID, error) {
+	return bucketcache.WithBucket(ctx, store.buckets, bucketName, func(bucket bucketmeta.Bucket) (metadata.VersionID, error) {
 		request := metadata.AttributeRequest{ObjectAddress: metadata.ObjectAddress{Bucket: bucket.ID, Key: key}, VersionID: versionID, AttributeChange: change}
 		changedID, err := tabletcall.Invoke(ctx, store.cluster, metadata.ChangeAttribute, bucket.SelectTablet(key), request)
 		return changedID, store.buckets.ResolveClosedMarker(ctx, bucket, err, metadata.NewMissingError(key, versionID))
@@ -68,7 +69,7 @@ type DeleteResult struct {
 func (store *Store) DeleteObjects(ctx context.Context, bucketName string, targets []metadata.DeleteTarget) ([]DeleteResult, error) {
 	// A retry must not delete a key again, because it may have been written in between.
 	isFinished, results := make([]bool, len(targets)), make([]DeleteResult, len(targets))
-	return bucketcache.WithBucket(ctx, store.buckets, bucketName, func(bucket metadata.Bucket) ([]DeleteResult, error) {
+	return bucketcache.WithBucket(ctx, store.buckets, bucketName, func(bucket bucketmeta.Bucket) ([]DeleteResult, error) {
 		indexesByTablet := map[tablet.ID][]int{}
 		for index, target := range targets {
 			if id := bucket.SelectTablet(target.Key); !isFinished[index] {
@@ -101,7 +102,7 @@ func (store *Store) DeleteObjects(ctx context.Context, bucketName string, target
 	})
 }
 
-func (store *Store) deleteBatch(ctx context.Context, bucket metadata.Bucket, id tablet.ID, request metadata.DeleteRequest) ([]metadata.DeleteOutcome, error) {
+func (store *Store) deleteBatch(ctx context.Context, bucket bucketmeta.Bucket, id tablet.ID, request metadata.DeleteRequest) ([]metadata.DeleteOutcome, error) {
 	response, err := tabletcall.Invoke(ctx, store.cluster, metadata.DeleteObjects, id, request)
 	if err == nil && response.IsClosed {
 		err = store.buckets.ConfirmBucket(ctx, bucket)

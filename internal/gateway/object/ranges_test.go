@@ -20,6 +20,8 @@ import (
 	"restripe/internal/control/ranges/rangestest"
 	"restripe/internal/gateway/object"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/bucketmeta"
+	"restripe/internal/metadata/keyspace"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/routing"
 )
@@ -76,17 +78,17 @@ func (c *rangeCluster) setSplitObjects(t *testing.T, splitCount int64) {
 func (c *rangeCluster) createRangeBucket(t *testing.T) *gateway {
 	c.setSplitObjects(t, 0)
 	g := c.startGateway(t)
-	require.NoError(t, g.Store.CreateBucket(g.ctx, g.bucket, metadata.Configuration{}))
+	require.NoError(t, g.Store.CreateBucket(g.ctx, g.bucket, bucketmeta.Configuration{}))
 	return g
 }
 
-func (c *rangeCluster) fetchBucket(g *gateway) metadata.Bucket {
-	bucket, err := metadata.GetBucket.Call(c.ctx, c.router, metadata.RootTablet, g.bucket)
+func (c *rangeCluster) fetchBucket(g *gateway) bucketmeta.Bucket {
+	bucket, err := bucketmeta.GetBucket.Call(c.ctx, c.router, metadata.RootTablet, g.bucket)
 	require.NoError(g.t, err)
 	return bucket
 }
 
-func (c *rangeCluster) waitForBucket(g *gateway, isReached func(metadata.Bucket) bool) (bucket metadata.Bucket) {
+func (c *rangeCluster) waitForBucket(g *gateway, isReached func(bucketmeta.Bucket) bool) (bucket bucketmeta.Bucket) {
 	for deadline := time.Now().Add(rangeTimeout); ; time.Sleep(5 * time.Millisecond) {
 		if bucket = c.fetchBucket(g); !bucket.Directory.IsBusy() && isReached(bucket) {
 			return bucket
@@ -97,27 +99,27 @@ func (c *rangeCluster) waitForBucket(g *gateway, isReached func(metadata.Bucket)
 
 // moveKeys moves one owner's slots of the keys from start to the end of their range to another tablet.
 func (c *rangeCluster) moveKeys(g *gateway, start string) {
-	c.moveSlots(g, start, func(slots metadata.SlotSet) metadata.SlotSet { return slots })
+	c.moveSlots(g, start, func(slots keyspace.SlotSet) keyspace.SlotSet { return slots })
 }
 
 // hashKeys is moveKeys for half of those slots.
 func (c *rangeCluster) hashKeys(g *gateway, start string) {
-	c.moveSlots(g, start, func(slots metadata.SlotSet) metadata.SlotSet { return cmp.Or(slots.SelectHalf(), slots) })
+	c.moveSlots(g, start, func(slots keyspace.SlotSet) keyspace.SlotSet { return cmp.Or(slots.SelectHalf(), slots) })
 }
 
-func (c *rangeCluster) moveSlots(g *gateway, start string, selectSlots func(metadata.SlotSet) metadata.SlotSet) {
+func (c *rangeCluster) moveSlots(g *gateway, start string, selectSlots func(keyspace.SlotSet) keyspace.SlotSet) {
 	for {
-		bucket := c.waitForBucket(g, func(metadata.Bucket) bool { return true })
+		bucket := c.waitForBucket(g, func(bucketmeta.Bucket) bool { return true })
 		keys, shares := bucket.LocateKeys(start)
 		share := shares[rand.IntN(len(shares))]
-		_, err := metadata.BeginTransfer.Call(c.ctx, c.router, metadata.RootTablet, metadata.TransferRequest{
-			Name: bucket.Name, ID: bucket.ID, Keys: keys, Slots: selectSlots(share.Slots), Reason: metadata.SizeSplit,
+		_, err := bucketmeta.BeginTransfer.Call(c.ctx, c.router, metadata.RootTablet, bucketmeta.TransferRequest{
+			Name: bucket.Name, ID: bucket.ID, Keys: keys, Slots: selectSlots(share.Slots), Reason: bucketmeta.SizeSplit,
 			Destination: 1 + (share.Tablet+tablet.ID(rand.IntN(rangeTabletCount-1)))%rangeTabletCount,
 		})
 		// A merge can come first.
 		if !errors.Is(err, errkind.Conflict) {
 			require.NoError(g.t, err)
-			c.waitForBucket(g, func(metadata.Bucket) bool { return true })
+			c.waitForBucket(g, func(bucketmeta.Bucket) bool { return true })
 			return
 		}
 	}
@@ -142,7 +144,7 @@ func (g *gateway) listAllPages(list listFunc, query metadata.ListQuery) (entries
 
 func testListingsEqualModel(t *testing.T, c *rangeCluster) {
 	g := c.createRangeBucket(t)
-	require.NoError(t, g.changeVersioning(metadata.VersioningEnabled))
+	require.NoError(t, g.changeVersioning(bucketmeta.VersioningEnabled))
 	keys := []string{"a", "a\x00", "a/1", "a/2", "a/2/x", "a/3", "a0", "b/1", "b/2", "c", "d/1", "d/2/x", "e"}
 	for _, key := range slices.Concat(keys, keys[2:6]) {
 		require.NoError(t, g.putBytes(key, nil))
@@ -260,7 +262,7 @@ func testWritesDuringTransfers(t *testing.T, c *rangeCluster) {
 			c.hashKeys(g, fmt.Sprintf("%02d", rand.IntN(writtenKeyCount)))
 		}
 		c.setSplitObjects(t, 1<<40)
-		c.waitForBucket(g, func(bucket metadata.Bucket) bool { return !bucket.Directory.IsHashed() })
+		c.waitForBucket(g, func(bucket bucketmeta.Bucket) bool { return !bucket.Directory.IsHashed() })
 	})
 }
 
@@ -270,7 +272,7 @@ func testConversionUnderWrites(t *testing.T, c *rangeCluster) {
 	require.NoError(t, rangestest.CreateOldBucket(c.ctx, c.adminClient, g.bucket, ""))
 	c.runWithWriters(t, func() {
 		c.setSplitObjects(t, 8)
-		c.waitForBucket(g, func(bucket metadata.Bucket) bool { return !bucket.Directory.IsHashed() })
+		c.waitForBucket(g, func(bucket bucketmeta.Bucket) bool { return !bucket.Directory.IsHashed() })
 	})
 	require.Greater(t, c.fetchBucket(g).Directory.Version, uint64(rangeTabletCount), "the conversion had only one step")
 }
@@ -283,7 +285,7 @@ func testLateHashedBucketIsConverted(t *testing.T, c *rangeCluster) {
 		c.setSplitObjects(t, 0)
 		require.NoError(t, rangestest.CreateOldBucket(c.ctx, c.adminClient, g.bucket, ""))
 		c.setSplitObjects(t, 1<<40)
-		c.waitForBucket(g, func(bucket metadata.Bucket) bool { return !bucket.Directory.IsHashed() })
+		c.waitForBucket(g, func(bucket bucketmeta.Bucket) bool { return !bucket.Directory.IsHashed() })
 	}
 }
 
@@ -301,7 +303,7 @@ func testSplitAndMerge(t *testing.T, c *rangeCluster) {
 	}
 	writes.Wait()
 	c.setSplitObjects(t, 20)
-	c.waitForBucket(g, func(bucket metadata.Bucket) bool { return len(bucket.Tablets) == rangeTabletCount })
+	c.waitForBucket(g, func(bucket bucketmeta.Bucket) bool { return len(bucket.Tablets) == rangeTabletCount })
 	status, err := c.admin.GetStatus(c.ctx)
 	require.NoError(t, err)
 	require.GreaterOrEqual(t, status.Ranges.RangeCount, int64(rangeTabletCount))
@@ -309,7 +311,7 @@ func testSplitAndMerge(t *testing.T, c *rangeCluster) {
 	require.NoError(t, err)
 	require.Len(t, entries, len(keys))
 	g.deleteKeys(keys...)
-	c.waitForBucket(g, func(bucket metadata.Bucket) bool { return len(bucket.Tablets) == 1 })
+	c.waitForBucket(g, func(bucket bucketmeta.Bucket) bool { return len(bucket.Tablets) == 1 })
 }
 
 func testConfigurationAndDeletion(t *testing.T, c *rangeCluster) {
@@ -319,7 +321,7 @@ func testConfigurationAndDeletion(t *testing.T, c *rangeCluster) {
 		c.moveKeys(g, "")
 	}
 	require.Len(t, c.fetchBucket(g).Tablets, 1)
-	require.NoError(t, g.changeVersioning(metadata.VersioningEnabled))
+	require.NoError(t, g.changeVersioning(bucketmeta.VersioningEnabled))
 	var targets []metadata.DeleteTarget
 	for range rangeTabletCount {
 		c.moveKeys(g, "")
@@ -333,5 +335,5 @@ func testConfigurationAndDeletion(t *testing.T, c *rangeCluster) {
 	require.NoError(t, err)
 	c.moveKeys(g, "k")
 	require.NoError(t, g.DeleteBucket(g.ctx, g.bucket))
-	requireKind(t, metadata.ErrNoSuchBucket, g.putBytes("key", nil))
+	requireKind(t, bucketmeta.ErrNoSuchBucket, g.putBytes("key", nil))
 }

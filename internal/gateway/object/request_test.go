@@ -14,6 +14,7 @@ import (
 	"restripe/internal/base/errkind"
 	"restripe/internal/gateway/object"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/bucketmeta"
 )
 
 var (
@@ -90,7 +91,7 @@ func TestExtremeRequestValuesCauseNoServerError(t *testing.T) {
 	}
 	t.Parallel()
 	g := startCluster(t).createS3Bucket(t)
-	require.NoError(t, g.changeVersioning(metadata.VersioningEnabled))
+	require.NoError(t, g.changeVersioning(bucketmeta.VersioningEnabled))
 	g.putParts("key", []byte("content"))
 	unencodable := metadata.DeleteCondition{ModifiedAt: time.Date(10_000, 1, 1, 0, 0, 0, 0, time.UTC)}
 	results, err := g.DeleteObjects(g.ctx, g.bucket, []metadata.DeleteTarget{{Key: "key", Condition: unencodable}})

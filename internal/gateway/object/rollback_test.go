@@ -16,6 +16,7 @@ import (
 	"restripe/internal/erasure"
 	"restripe/internal/gateway/object"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/shard"
 	"restripe/internal/storage/shardclient"
 	"restripe/internal/storage/shardstore"
@@ -147,7 +148,7 @@ func TestWritesAfterMetadataRollbackKeepTheirBytes(t *testing.T) {
 // replaceRow stores another valid row at the blocks of the last row of key, in the shards of the selected roles.
 func (c *testCluster) replaceRow(g *gateway, key string, isSelected func(erasure.Role) bool) {
 	tabletID, extent := g.getLastExtent(key)
-	volume, err := callTablet(g, metadata.GetVolume, tabletID, extent.Volume)
+	volume, err := callTablet(g, volumemeta.GetVolume, tabletID, extent.Volume)
 	require.NoError(g.t, err)
 	shape := extent.GetShape(volume.Code.DataSlots)
 	ranges, chunks := shard.NewRanges(extent.Block, shape.ChunkBlocks), make([][]byte, shape.UsedSlots)
@@ -208,7 +209,7 @@ func TestReadReturnsBytesOfItsVersionOrFails(t *testing.T) {
 		first := int64(len(data) - lastRowSize + 5000)
 		byteRange := &metadata.ByteRange{First: first, Last: first + 99}
 		tabletID, extent := g.getLastExtent(key)
-		original, err := callTablet(g, metadata.GetVolume, tabletID, extent.Volume)
+		original, err := callTablet(g, volumemeta.GetVolume, tabletID, extent.Volume)
 		require.NoError(t, err)
 
 		c.replaceRow(g, key, func(role erasure.Role) bool { return role == erasure.NewDataRole(0) || role == erasure.NewDataRole(1) })
@@ -218,7 +219,7 @@ func TestReadReturnsBytesOfItsVersionOrFails(t *testing.T) {
 		// The reads have the two shards rebuilt, which must not overlap the next replacement.
 		for isRebuilt := false; !isRebuilt; {
 			g.requireBytes(key, byteRange, data[first:][:100])
-			volume, err := callTablet(g, metadata.GetVolume, tabletID, extent.Volume)
+			volume, err := callTablet(g, volumemeta.GetVolume, tabletID, extent.Volume)
 			require.NoError(t, err)
 			isRebuilt = volume.Shards[0].Number >= original.ShardCount && volume.Shards[1].Number >= original.ShardCount && len(volume.Retiring) == 0
 		}

@@ -17,6 +17,7 @@ import (
 	"restripe/internal/gateway/s3"
 	"restripe/internal/gateway/s3/httpconn"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/bucketmeta"
 )
 
 // interceptingStore runs a concurrent operation at a fixed point of an S3 request.
@@ -64,7 +65,7 @@ type s3Gateway struct {
 func (c *testCluster) createS3Bucket(t *testing.T) *s3Gateway {
 	g := &s3Gateway{gateway: c.startGateway(t)}
 	g.bucket = "bucket-" + metadata.NewContentID().String()
-	require.NoError(t, g.CreateBucket(g.ctx, g.bucket, metadata.Configuration{}))
+	require.NoError(t, g.CreateBucket(g.ctx, g.bucket, bucketmeta.Configuration{}))
 	g.backend = &interceptingStore{Store: g.Store}
 	g.server = g.startS3Server(g.backend)
 	return g
@@ -112,6 +113,6 @@ func (g *s3Gateway) requireStatus(expected int, method, target string, headers m
 	return response
 }
 
-func (g *gateway) changeVersioning(versioning metadata.Versioning) error {
-	return g.ChangeConfiguration(g.ctx, g.bucket, metadata.ConfigurationChange{Values: metadata.Configuration{Versioning: versioning}})
+func (g *gateway) changeVersioning(versioning bucketmeta.Versioning) error {
+	return g.ChangeConfiguration(g.ctx, g.bucket, bucketmeta.ConfigurationChange{Values: bucketmeta.Configuration{Versioning: versioning}})
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/cluster"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/bucketmeta"
 	"restripe/internal/rpc/health"
 )
 
@@ -91,7 +91,7 @@ func TestCongestedLinkDoesNotMakeRowBeWrittenAgain(t *testing.T) {
 	t.Parallel()
 	link := &congestedLink{}
 	g := startCluster(t).startGatewayWithDialer(t, link)
-	require.NoError(t, g.CreateBucket(g.ctx, g.bucket, metadata.Configuration{}))
+	require.NoError(t, g.CreateBucket(g.ctx, g.bucket, bucketmeta.Configuration{}))
 	link.isCongested.Store(true)
 	require.NoError(t, g.putBytes("key", generateBytes(1, rowSize)))
 	// One copy of the row has 1.25 to 1.5 times its size.

@@ -18,6 +18,8 @@ import (
 	"restripe/internal/control/replicaset"
 	"restripe/internal/gateway/object"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/bucketmeta"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/server"
 	"restripe/internal/shard"
 	"restripe/internal/tablet"
@@ -239,7 +241,7 @@ func (c *testCluster) replaceLeader(g *gateway, id tablet.ID, volumeID shard.Vol
 	membership, err := callTablet(g, replicaset.GetMembership, id, metadata.Empty{})
 	require.NoError(g.t, err)
 	isOnLeader := func() bool {
-		volume, err := callTablet(g, metadata.GetVolume, id, volumeID)
+		volume, err := callTablet(g, volumemeta.GetVolume, id, volumeID)
 		require.NoError(g.t, err)
 		return slices.Contains(volume.ListSlotNodes(), membership.Leader)
 	}
@@ -263,7 +265,7 @@ func TestSlowDownloadOutlivesLeasesOfCrashedGateway(t *testing.T) {
 	c := startCluster(t)
 	g, data := c.createBucket(t), generateBytes(1, 70*rowSize)
 	require.NoError(t, g.putBytes("key", data[:100]))
-	bucket, err := callTablet(g, metadata.GetBucket, metadata.RootTablet, g.bucket)
+	bucket, err := callTablet(g, bucketmeta.GetBucket, metadata.RootTablet, g.bucket)
 	require.NoError(t, err)
 	id, address := bucket.SelectTablet("key"), metadata.ObjectAddress{Bucket: bucket.ID, Key: "key"}
 	c.startGateway(t).abandonRequests(id, address)

@@ -21,6 +21,7 @@ import (
 	"restripe/internal/gateway/object"
 	"restripe/internal/gateway/writepath"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/bucketmeta"
 )
 
 func TestStore(t *testing.T) {
@@ -170,11 +171,11 @@ func testRecreatedBucket(t *testing.T, c *testCluster) {
 	recreateBucket := func() {
 		other.deleteKeys("key")
 		require.NoError(t, other.DeleteBucket(other.ctx, other.bucket))
-		require.NoError(t, other.CreateBucket(other.ctx, other.bucket, metadata.Configuration{}))
+		require.NoError(t, other.CreateBucket(other.ctx, other.bucket, bucketmeta.Configuration{}))
 	}
 	require.NoError(t, stale.putBytes("key", []byte("first")))
 	requireKind(t, metadata.ErrBucketNotEmpty, other.DeleteBucket(other.ctx, other.bucket))
-	requireKind(t, metadata.ErrBucketExists, other.CreateBucket(other.ctx, other.bucket, metadata.Configuration{}))
+	requireKind(t, bucketmeta.ErrBucketExists, other.CreateBucket(other.ctx, other.bucket, bucketmeta.Configuration{}))
 
 	recreateBucket()
 	require.NoError(t, other.putBytes("key", []byte("second")))
@@ -192,13 +193,13 @@ func testRecreatedBucket(t *testing.T, c *testCluster) {
 	requireKind(t, metadata.ErrNoSuchKey, err)
 
 	require.NoError(t, other.DeleteBucket(other.ctx, other.bucket))
-	requireKind(t, metadata.ErrNoSuchBucket, stale.putBytes("key", nil))
+	requireKind(t, bucketmeta.ErrNoSuchBucket, stale.putBytes("key", nil))
 }
 
 func testDeletionRace(t *testing.T, c *testCluster) {
 	writer, deleter := c.startGateway(t), c.startGateway(t)
 	for round := range 30 {
-		require.NoError(t, writer.CreateBucket(writer.ctx, writer.bucket, metadata.Configuration{}))
+		require.NoError(t, writer.CreateBucket(writer.ctx, writer.bucket, bucketmeta.Configuration{}))
 		startedAt := time.Now()
 		require.NoError(t, writer.HeadBucket(writer.ctx, writer.bucket))
 		// The delay sweeps the write across the round trips of the deletion.
@@ -210,7 +211,7 @@ func testDeletionRace(t *testing.T, c *testCluster) {
 				if err := deleter.DeleteBucket(deleter.ctx, deleter.bucket); err == nil {
 					deletionCount.Add(1)
 				} else {
-					assert.Contains(t, []errkind.Kind{metadata.ErrBucketNotEmpty, metadata.ErrNoSuchBucket, errkind.Unavailable}, errkind.GetKind(err), "error: %v", err)
+					assert.Contains(t, []errkind.Kind{metadata.ErrBucketNotEmpty, bucketmeta.ErrNoSuchBucket, errkind.Unavailable}, errkind.GetKind(err), "error: %v", err)
 				}
 			})
 		}
@@ -223,7 +224,7 @@ func testDeletionRace(t *testing.T, c *testCluster) {
 			deleter.requireBytes("key", nil, data)
 			deleter.deleteKeys("key")
 		} else {
-			require.Contains(t, []errkind.Kind{metadata.ErrNoSuchBucket, errkind.Unavailable}, errkind.GetKind(err), "error: %v", err)
+			require.Contains(t, []errkind.Kind{bucketmeta.ErrNoSuchBucket, errkind.Unavailable}, errkind.GetKind(err), "error: %v", err)
 		}
 		require.LessOrEqual(t, deletionCount.Load(), int32(1))
 		if deletionCount.Load() == 0 {
@@ -243,6 +244,6 @@ func testExpiredContext(t *testing.T, c *testCluster) {
 	for _, size := range []int{0, 1, 2 * rowSize} {
 		requireKind(t, errkind.Unavailable, g.putBytes("key", make([]byte, size)))
 	}
-	requireKind(t, errkind.Unavailable, g.CreateBucket(expired, "other", metadata.Configuration{}))
+	requireKind(t, errkind.Unavailable, g.CreateBucket(expired, "other", bucketmeta.Configuration{}))
 	requireKind(t, errkind.Unavailable, g.DeleteBucket(expired, g.bucket))
 }

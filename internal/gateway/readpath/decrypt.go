@@ -8,7 +8,7 @@ import (
 
 	"restripe/internal/base/datakey"
 	"restripe/internal/base/errkind"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/storage/shardclient"
 )
 
@@ -21,7 +21,7 @@ const (
 
 // readPlaintext fetches the selected bytes of a piece, and decrypts them if the content is encrypted.
 func (stream *Stream) readPlaintext(
-	ctx context.Context, read *pieceRead, volume *metadata.VersionedVolume,
+	ctx context.Context, read *pieceRead, volume *volumemeta.VersionedVolume,
 ) (shardclient.ExtentData, error) {
 	if stream.dataKey == nil {
 		return stream.readExtent(ctx, read, volume)

@@ -16,6 +16,7 @@ import (
 	"restripe/internal/control/volumeapi"
 	"restripe/internal/gateway/tabletcall"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/shard"
 	"restripe/internal/storage/shardclient"
 	"restripe/internal/tablet"
@@ -43,7 +44,7 @@ type Downloader struct {
 
 // NewDownloader returns a downloader whose windows take at most memoryBytes.
 func NewDownloader(client *mapclient.Client, storageClient *shardclient.Client, transfers *budget.TransferGate, memoryBytes int64) *Downloader {
-	volumes, _ := lru.New[shard.VolumeID, *metadata.VersionedVolume](volumeCacheSize)
+	volumes, _ := lru.New[shard.VolumeID, *volumemeta.VersionedVolume](volumeCacheSize)
 	return &Downloader{
 		cluster: client, storage: storageClient, transfers: transfers, memory: newReadBudget(memoryBytes),
 		volumes: &volumeCache{cluster: client, records: volumes},
@@ -87,7 +88,7 @@ func (downloads *Downloader) OpenStream(ctx context.Context, selected ContentRan
 }
 
 // reportDamage does not delay the read. A report that is lost is repeated by the next read or scrub.
-func (downloads *Downloader) reportDamage(ctx context.Context, id tablet.ID, extent metadata.Extent, corrupt shard.ID) {
+func (downloads *Downloader) reportDamage(ctx context.Context, id tablet.ID, extent shard.Extent, corrupt shard.ID) {
 	if _, isBeingReported := downloads.reportedShards.LoadOrStore(corrupt, nil); isBeingReported {
 		return
 	}

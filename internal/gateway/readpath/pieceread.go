@@ -8,6 +8,7 @@ import (
 	"restripe/internal/base/qos"
 	"restripe/internal/gateway/tabletcall"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/shard"
 	"restripe/internal/storage/shardclient"
 )
@@ -61,7 +62,7 @@ func (stream *Stream) readPiece(ctx context.Context, read *pieceRead) error {
 	}
 }
 
-func (stream *Stream) readExtent(ctx context.Context, read *pieceRead, volume *metadata.VersionedVolume) (shardclient.ExtentData, error) {
+func (stream *Stream) readExtent(ctx context.Context, read *pieceRead, volume *volumemeta.VersionedVolume) (shardclient.ExtentData, error) {
 	extent := read.Extent
 	return stream.shared.storage.ReadExtent(qos.WithClass(ctx, qos.ClassClient), shardclient.ExtentRequest{
 		Extent: extent, Start: read.start, End: read.end, DataSlots: volume.Code.DataSlots, Sources: stream.shared.cluster.GetMap().LocateSources(&volume.Volume),

@@ -9,6 +9,7 @@ import (
 	"restripe/internal/cluster/mapclient"
 	"restripe/internal/gateway/tabletcall"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/shard"
 	"restripe/internal/tablet"
 )
@@ -16,15 +17,15 @@ import (
 // volumeCache holds the latest volume records that the gateway has seen.
 type volumeCache struct {
 	cluster *mapclient.Client
-	records *lru.Cache[shard.VolumeID, *metadata.VersionedVolume]
+	records *lru.Cache[shard.VolumeID, *volumemeta.VersionedVolume]
 }
 
 // getVolumeOfPiece returns a record that is at least as new as the piece.
-func (cache *volumeCache) getVolumeOfPiece(ctx context.Context, tabletID tablet.ID, piece metadata.Piece) (*metadata.VersionedVolume, error) {
+func (cache *volumeCache) getVolumeOfPiece(ctx context.Context, tabletID tablet.ID, piece metadata.Piece) (*volumemeta.VersionedVolume, error) {
 	if cached, isCached := cache.records.Get(piece.Extent.Volume); isCached && cached.Version >= piece.VolumeVersion {
 		return cached, nil
 	}
-	volume, err := tabletcall.Invoke(ctx, cache.cluster, metadata.GetVolume, tabletID, piece.Extent.Volume)
+	volume, err := tabletcall.Invoke(ctx, cache.cluster, volumemeta.GetVolume, tabletID, piece.Extent.Volume)
 	if errkind.GetKind(err) == errkind.NotFound {
 		return nil, errkind.Conflict.Errorf("the version that was being read has been freed: %w", err)
 	} else if err != nil {
@@ -34,7 +35,7 @@ func (cache *volumeCache) getVolumeOfPiece(ctx context.Context, tabletID tablet.
 	return &volume, nil
 }
 
-func (cache *volumeCache) cacheVolume(ctx context.Context, volume *metadata.VersionedVolume) {
+func (cache *volumeCache) cacheVolume(ctx context.Context, volume *volumemeta.VersionedVolume) {
 	cache.cluster.SyncMapForAddresses(ctx, &volume.Volume)
 	cache.records.Add(volume.ID, volume)
 }

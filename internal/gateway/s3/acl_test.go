@@ -11,7 +11,7 @@ import (
 
 	"restripe/internal/gateway/s3/apierror"
 	"restripe/internal/gateway/s3/exchange"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/bucketmeta"
 )
 
 func TestOnlyTheOwnerACLIsAccepted(t *testing.T) {
@@ -58,11 +58,11 @@ func TestUnimplementedConfigurationsAreAbsent(t *testing.T) {
 }
 
 // GetConfiguration returns the default of an existing bucket.
-func (backend *memoryBackend) GetConfiguration(ctx context.Context, bucket string) (metadata.Configuration, error) {
-	return metadata.Configuration{}, backend.HeadBucket(ctx, bucket)
+func (backend *memoryBackend) GetConfiguration(ctx context.Context, bucket string) (bucketmeta.Configuration, error) {
+	return bucketmeta.Configuration{}, backend.HeadBucket(ctx, bucket)
 }
 
 // ChangeConfiguration stores nothing.
-func (backend *memoryBackend) ChangeConfiguration(ctx context.Context, bucket string, _ metadata.ConfigurationChange) error {
+func (backend *memoryBackend) ChangeConfiguration(ctx context.Context, bucket string, _ bucketmeta.ConfigurationChange) error {
 	return backend.HeadBucket(ctx, bucket)
 }

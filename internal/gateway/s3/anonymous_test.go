@@ -22,7 +22,7 @@ import (
 	"restripe/internal/gateway/s3/apierror"
 	"restripe/internal/gateway/s3/exchange"
 	"restripe/internal/gateway/s3/httpconn"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/bucketmeta"
 )
 
 const anonymousFormHead = "POST /bucket HTTP/1.1\r\nHost: h\r\nContent-Type: multipart/form-data; boundary=b\r\nContent-Length: 1\r\n"
@@ -36,7 +36,7 @@ type budgetedServer struct {
 
 func startBudgetedServer(t *testing.T, options Options) *budgetedServer {
 	backend := newMemoryBackend()
-	require.NoError(t, backend.CreateBucket(t.Context(), testBucket, metadata.Configuration{}))
+	require.NoError(t, backend.CreateBucket(t.Context(), testBucket, bucketmeta.Configuration{}))
 	listener := make(pipeListener)
 	server := &budgetedServer{NewServer(backend, options), t, listener}
 	budgeted := httpconn.NewListener(listener)

@@ -17,6 +17,7 @@ import (
 	"restripe/internal/gateway/object"
 	"restripe/internal/gateway/writepath"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/bucketmeta"
 )
 
 const (
@@ -51,7 +52,7 @@ func (backend *memoryBackend) updateBucket(name string, update func(objects map[
 	backend.mutex.Lock()
 	defer backend.mutex.Unlock()
 	if backend.buckets[name] == nil {
-		return metadata.ErrNoSuchBucket
+		return bucketmeta.ErrNoSuchBucket
 	}
 	return update(backend.buckets[name])
 }
@@ -65,11 +66,11 @@ func (backend *memoryBackend) updateUpload(address object.UploadAddress, update 
 	})
 }
 
-func (backend *memoryBackend) CreateBucket(_ context.Context, name string, _ metadata.Configuration) error {
+func (backend *memoryBackend) CreateBucket(_ context.Context, name string, _ bucketmeta.Configuration) error {
 	backend.mutex.Lock()
 	defer backend.mutex.Unlock()
 	if backend.buckets[name] != nil {
-		return metadata.ErrBucketExists
+		return bucketmeta.ErrBucketExists
 	}
 	backend.buckets[name] = map[string]memoryObject{}
 	return nil

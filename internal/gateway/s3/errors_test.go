@@ -17,6 +17,7 @@ import (
 	"restripe/internal/gateway/object"
 	"restripe/internal/gateway/s3/apierror"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/bucketmeta"
 )
 
 // failingBackend returns err for the first key of a deletion, and after half of every download.
@@ -46,7 +47,7 @@ func TestBackendErrorMapping(t *testing.T) {
 		{Name: "InsufficientStorage", Status: 507}: errkind.NoSpace.Errorf(reason),
 		{Name: "InvalidRequest", Status: 400}:      errkind.Invalid.Errorf(reason),
 		{Name: "EntityTooSmall", Status: 400}:      metadata.ErrPartTooSmall.Errorf(reason),
-		{Name: "TooManyBuckets", Status: 400}:      metadata.ErrTooManyBuckets.Errorf(reason),
+		{Name: "TooManyBuckets", Status: 400}:      bucketmeta.ErrTooManyBuckets.Errorf(reason),
 		{Name: "InvalidRange", Status: 416}:        object.ErrInvalidRange.Errorf(reason),
 		{Name: "InternalError", Status: 500}:       errkind.Corrupt.Errorf(reason),
 	} {

@@ -17,6 +17,7 @@ import (
 
 	"restripe/internal/gateway/s3/apierror"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/bucketmeta"
 )
 
 const testBucket = "bucket"
@@ -30,7 +31,7 @@ type fixture struct {
 
 func newFixture(t *testing.T) *fixture {
 	backend := newMemoryBackend()
-	require.NoError(t, backend.CreateBucket(t.Context(), testBucket, metadata.Configuration{}))
+	require.NoError(t, backend.CreateBucket(t.Context(), testBucket, bucketmeta.Configuration{}))
 	return &fixture{t: t, backend: backend, server: startServer(t, backend, (*httptest.Server).Start)}
 }
 

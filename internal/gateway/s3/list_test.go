@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/gateway/s3/apierror"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/bucketmeta"
 )
 
 func (fixture *fixture) getDocument(target string) string {
@@ -63,7 +63,7 @@ func TestInvalidListingParameters(t *testing.T) {
 func TestListBucketsPagination(t *testing.T) {
 	fixture := newFixture(t)
 	for _, name := range []string{"backup-2", "backup-3", "backup-1"} {
-		require.NoError(t, fixture.backend.CreateBucket(t.Context(), name, metadata.Configuration{}))
+		require.NoError(t, fixture.backend.CreateBucket(t.Context(), name, bucketmeta.Configuration{}))
 	}
 	var token string
 	for _, expected := range [][]string{{"backup-1", "backup-2"}, {"backup-3"}} {

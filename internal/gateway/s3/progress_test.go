@@ -22,6 +22,7 @@ import (
 	"restripe/internal/gateway/s3/apierror"
 	"restripe/internal/gateway/s3/httpconn"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/bucketmeta"
 )
 
 // pipeListener accepts in-memory connections, whose deadlines follow the simulated clock of synctest.
@@ -73,7 +74,7 @@ func (connection *keyUpdateConnection) Read(buffer []byte) (int, error) {
 func runWithPipe(t *testing.T, test func(t *testing.T, fixture *fixture, connection net.Conn)) {
 	synctest.Test(t, func(t *testing.T) {
 		backend := newMemoryBackend()
-		require.NoError(t, backend.CreateBucket(t.Context(), testBucket, metadata.Configuration{}))
+		require.NoError(t, backend.CreateBucket(t.Context(), testBucket, bucketmeta.Configuration{}))
 		server, listener := NewServer(slowBackend{backend}, testOptions), make(pipeListener)
 		go func() { _ = server.Serve(listener) }()
 		clientEnd, serverEnd := net.Pipe()

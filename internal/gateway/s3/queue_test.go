@@ -19,7 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/base/budget"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/bucketmeta"
 )
 
 // saturatedFixture is a server whose write queue admits nothing before resumeQueue.
@@ -32,7 +32,7 @@ type saturatedFixture struct {
 // newSaturatedFixture fills the fixed slots, and queues fillerCount requests. Those take each slot that expires.
 func newSaturatedFixture(t *testing.T, fillerCount int, start func(*httptest.Server)) *saturatedFixture {
 	saturated := &saturatedFixture{fixture: &fixture{t: t, backend: newMemoryBackend(), server: httptest.NewUnstartedServer(nil)}}
-	require.NoError(t, saturated.backend.CreateBucket(t.Context(), testBucket, metadata.Configuration{}))
+	require.NoError(t, saturated.backend.CreateBucket(t.Context(), testBucket, bucketmeta.Configuration{}))
 	ctx, cancel := context.WithCancel(budget.WithTenant(t.Context(), testCustomer))
 	options := testOptions
 	options.IsBackendSaturated = func() bool { return ctx.Err() == nil }

@@ -11,6 +11,7 @@ import (
 	"restripe/internal/cluster/mapclient"
 	"restripe/internal/control/volumeapi"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/shard"
 	"restripe/internal/tablet"
 )
@@ -42,7 +43,7 @@ type reservationPool struct {
 
 type reservationKey struct {
 	tabletID   tablet.ID
-	volumeKind metadata.VolumeKind
+	volumeKind volumemeta.VolumeKind
 }
 
 type heldReservation struct {
@@ -59,7 +60,7 @@ func newReservationPool(client *mapclient.Client) *reservationPool {
 
 // takeBlocks returns blockCount blocks that nobody has written or will write, in a volume that has no shard
 // on the avoided nodes.
-func (pool *reservationPool) takeBlocks(ctx context.Context, key reservationKey, blockCount int64, avoided []topology.NodeID) (*metadata.Volume, shard.Range, error) {
+func (pool *reservationPool) takeBlocks(ctx context.Context, key reservationKey, blockCount int64, avoided []topology.NodeID) (*volumemeta.Volume, shard.Range, error) {
 	if volume, blocks := pool.takeUnusedBlocks(key, blockCount, avoided, len(avoided) == 0); volume != nil {
 		return volume, blocks, nil
 	}
@@ -94,9 +95,9 @@ func (pool *reservationPool) takeBlocks(ctx context.Context, key reservationKey,
 }
 
 // getReservationBlocks returns the size of the reservation that a row of rowBlocks blocks causes.
-func getReservationBlocks(settings metadata.Settings, kind metadata.VolumeKind, rowBlocks int64) int64 {
+func getReservationBlocks(settings metadata.Settings, kind volumemeta.VolumeKind, rowBlocks int64) int64 {
 	maxBlocks := settings.VolumeSize / int64(settings.Code.DataSlots) / minReservationsPerVolume / shard.BlockSize
-	if kind == metadata.StagingVolume {
+	if kind == volumemeta.StagingVolume {
 		// Staged rows may use one data slot, so the same object bytes take more blocks. Packing moves them anyway.
 		return max(reservationRows*rowBlocks, min(reservationRows*settings.GetRowSize()/shard.BlockSize, maxBlocks))
 	}
@@ -132,17 +133,17 @@ func (pool *reservationPool) startCall(key reservationKey) (finish func()) {
 
 // takeUnusedBlocks returns nil if no reservation fits. With isSpreading it does so at times while the gateway
 // has too few to spread its rows.
-func (pool *reservationPool) takeUnusedBlocks(key reservationKey, blockCount int64, avoided []topology.NodeID, isSpreading bool) (*metadata.Volume, shard.Range) {
+func (pool *reservationPool) takeUnusedBlocks(key reservationKey, blockCount int64, avoided []topology.NodeID, isSpreading bool) (*volumemeta.Volume, shard.Range) {
 	clusterMap := pool.cluster.GetMap()
 	pool.mutex.Lock()
 	defer pool.mutex.Unlock()
 	pool.unused[key] = slices.DeleteFunc(pool.unused[key], func(reservation *heldReservation) bool {
-		return reservation.Blocks.Count == 0 || slices.ContainsFunc(reservation.Volume.Shards, func(entry metadata.Shard) bool {
+		return reservation.Blocks.Count == 0 || slices.ContainsFunc(reservation.Volume.Shards, func(entry volumemeta.Shard) bool {
 			return !clusterMap.IsShardHealthy(entry)
 		})
 	})
 	fitting := slices.DeleteFunc(slices.Clone(pool.unused[key]), func(reservation *heldReservation) bool {
-		return reservation.Blocks.Count < blockCount || slices.ContainsFunc(reservation.Volume.Shards, func(entry metadata.Shard) bool {
+		return reservation.Blocks.Count < blockCount || slices.ContainsFunc(reservation.Volume.Shards, func(entry volumemeta.Shard) bool {
 			return slices.Contains(avoided, entry.Node)
 		})
 	})

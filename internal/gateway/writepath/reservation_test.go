@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/shard"
 )
 
@@ -14,7 +15,7 @@ func TestReservationsForFullRowsShrinkWithTheVolume(t *testing.T) {
 		settings := metadata.NewDefaultSettings()
 		settings.VolumeSize = volumeSize
 		rowBlocks := settings.ChunkSize / shard.BlockSize
-		blockCount := getReservationBlocks(settings, metadata.GeneralVolume, rowBlocks)
+		blockCount := getReservationBlocks(settings, volumemeta.GeneralVolume, rowBlocks)
 		require.Equal(t, expectedRowCount*rowBlocks, blockCount, "volume size %d", volumeSize)
 	}
 }

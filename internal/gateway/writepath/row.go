@@ -7,6 +7,7 @@ import (
 	"restripe/internal/base/datakey"
 	"restripe/internal/base/errkind"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/shard"
 )
 
@@ -19,7 +20,7 @@ var errShortBody = ErrIncompleteBody.Errorf("the body ended before its declared 
 type rowLayout struct {
 	shard.RowShape
 	length     int64
-	volumeKind metadata.VolumeKind
+	volumeKind volumemeta.VolumeKind
 	// bodyBytes is the number of the body's bytes in the row. It is less than length if they are encrypted.
 	bodyBytes int64
 }
@@ -32,10 +33,10 @@ func planLayout(settings metadata.Settings, bodyBytes, maxChunkSize int64, isEnc
 		length, stagingChunkSize = datakey.GetStoredLength(length), datakey.GetStoredLength(stagingChunkSize)
 	}
 	if bodyBytes > settings.ChunkSize {
-		return rowLayout{shard.GetRowShape(length, dataSlots), length, metadata.GeneralVolume, bodyBytes}
+		return rowLayout{shard.GetRowShape(length, dataSlots), length, volumemeta.GeneralVolume, bodyBytes}
 	}
 	shape := shard.GetStagedRowShape(length, dataSlots, min(stagingChunkSize, maxChunkSize))
-	return rowLayout{shape, length, metadata.StagingVolume, bodyBytes}
+	return rowLayout{shape, length, volumemeta.StagingVolume, bodyBytes}
 }
 
 // Row is the buffered data of one row.

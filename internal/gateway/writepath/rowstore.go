@@ -22,7 +22,7 @@ import (
 	"restripe/internal/cluster/mapclient"
 	"restripe/internal/control/volumeapi"
 	"restripe/internal/gateway/tabletcall"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/rpc"
 	"restripe/internal/rpc/health"
 	"restripe/internal/shard"
@@ -82,7 +82,7 @@ type rowWriter struct {
 // WriteRow calls register with an extent whose chunks are all synced. It tries again elsewhere if a node
 // fails or is slow, or if a node or register refuses the volume.
 func (store *RowStore) WriteRow(
-	ctx context.Context, id tablet.ID, buffered *Row, register func(extent *metadata.Extent, volumeCreatedAt time.Time) error,
+	ctx context.Context, id tablet.ID, buffered *Row, register func(extent *shard.Extent, volumeCreatedAt time.Time) error,
 ) (err error) {
 	writer := &rowWriter{store: store, Row: buffered, tabletID: id, startedAt: time.Now(), failures: map[topology.NodeID]error{}}
 	// Any number of volume IDs may have been issued before, and each refusal seals one, so only time limits those attempts.
@@ -97,7 +97,7 @@ func (store *RowStore) WriteRow(
 		// A node's seal needs a report too, because the tablet may have lost its own.
 		needsReport := isVolumeRefused(err)
 		if err == nil {
-			extent := &metadata.Extent{Volume: volume.ID, Block: blocks.Start, Length: buffered.length, Shape: buffered.RowShape, Digest: shard.ComputeRowDigest(buffered.chunks)}
+			extent := &shard.Extent{Volume: volume.ID, Block: blocks.Start, Length: buffered.length, Shape: buffered.RowShape, Digest: shard.ComputeRowDigest(buffered.chunks)}
 			err = register(extent, volume.CreatedAt)
 			if !isVolumeRefused(err) {
 				return err
@@ -128,7 +128,7 @@ func (writer *rowWriter) getReservationKey() reservationKey {
 }
 
 // reserveBlocks never selects an unreachable node.
-func (writer *rowWriter) reserveBlocks(ctx context.Context) (*metadata.Volume, shard.Range, error) {
+func (writer *rowWriter) reserveBlocks(ctx context.Context) (*volumemeta.Volume, shard.Range, error) {
 	delayedPeers := writer.store.selectUpStorage(writer.store.cluster.RPC.Health.ListDelayedPeers(minAvoidedDelay))
 	delayed, unreachable := listNodeIDs(delayedPeers), writer.store.listUnreachable(delayedPeers)
 	failed := writer.store.failedNodes.selectFailed(delayed)
@@ -153,7 +153,7 @@ func (writer *rowWriter) reserveBlocks(ctx context.Context) (*metadata.Volume, s
 }
 
 // reserveBlocksAround avoids the nodes that are unreachable or have failed, and also the slow ones if enough others remain.
-func (writer *rowWriter) reserveBlocksAround(ctx context.Context, unreachable, slow []topology.NodeID) (*metadata.Volume, shard.Range, error) {
+func (writer *rowWriter) reserveBlocksAround(ctx context.Context, unreachable, slow []topology.NodeID) (*volumemeta.Volume, shard.Range, error) {
 	failed := slices.AppendSeq(slices.Clone(unreachable), maps.Keys(writer.failures))
 	if len(slow) > 0 {
 		if volume, blocks, err := writer.store.reservations.takeBlocks(ctx, writer.getReservationKey(), writer.ChunkBlocks, slices.Concat(failed, slow)); err == nil {
@@ -186,7 +186,7 @@ type writeResult struct {
 	err  error
 }
 
-func (writer *rowWriter) writeChunks(ctx context.Context, volume *metadata.Volume, blocks shard.Range) (firstErr error) {
+func (writer *rowWriter) writeChunks(ctx context.Context, volume *volumemeta.Volume, blocks shard.Range) (firstErr error) {
 	writes, parity := storage.EncodeRow(writer.store.cluster.GetMap().LocateShards(volume, volume.Shards), shard.Ranges{blocks}, writer.chunks)
 	defer shard.ReleaseBuffers(parity...)
 	writeCtx, cancel := context.WithCancel(qos.WithClass(ctx, qos.ClassClient))

@@ -17,7 +17,7 @@ import (
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/qos"
 	"restripe/internal/erasure"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/shard"
 	"restripe/internal/storage"
 	"restripe/internal/storage/build"
@@ -361,11 +361,11 @@ func TestMergeWithAnAddedParitySharesItsReads(t *testing.T) {
 }
 
 // sumConversionTraffic returns the bytes that all nodes have moved in qos.ClassConversion.
-func sumConversionTraffic(volume *storagetest.Volume) (total metadata.Traffic) {
+func sumConversionTraffic(volume *storagetest.Volume) (total volumemeta.Traffic) {
 	for _, node := range volume.Nodes {
 		readBytes, writtenBytes := node.Store.GetByteCounts(qos.ClassConversion)
 		_, receivedBytes := node.Meter.GetByteCounts(qos.ClassConversion)
-		total = total.AddTraffic(metadata.Traffic{DiskReadBytes: readBytes, DiskWriteBytes: writtenBytes, NetworkBytes: receivedBytes})
+		total = total.AddTraffic(volumemeta.Traffic{DiskReadBytes: readBytes, DiskWriteBytes: writtenBytes, NetworkBytes: receivedBytes})
 	}
 	return total
 }
@@ -384,9 +384,9 @@ func TestConversionOfMixedUsedSlotCountsIsWithinStatedBound(t *testing.T) {
 				storagetest.NarrowProfile, {DataCount: 4, ParityCount: 3}, storagetest.WideProfile, {DataCount: 4, ParityCount: 3}, storagetest.NarrowProfile,
 				{DataCount: 3, ParityCount: 2}, storagetest.WideProfile, {DataCount: 3, ParityCount: 3}, storagetest.WideProfile,
 			} {
-				var minimum metadata.Traffic
+				var minimum volumemeta.Traffic
 				for _, row := range volume.Rows {
-					minimum = minimum.AddTraffic(metadata.NewTraffic(volume.Code.GetConversionCost(from, to, len(row.Chunks)), row.Blocks.Count))
+					minimum = minimum.AddTraffic(volumemeta.NewTraffic(volume.Code.GetConversionCost(from, to, len(row.Chunks)), row.Blocks.Count))
 				}
 				before := sumConversionTraffic(volume)
 				convertLayout(volume, to, false)

@@ -8,6 +8,8 @@ import (
 	"restripe/internal/base/clock"
 	"restripe/internal/cluster/mapclient"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/bucketmeta"
+	"restripe/internal/metadata/keyspace"
 )
 
 const (
@@ -22,7 +24,7 @@ func SpreadBucket(ctx context.Context, client *mapclient.Client, name string) er
 	if err != nil {
 		return err
 	}
-	bucket, err := metadata.GetBucket.Call(ctx, client.Router, metadata.RootTablet, name)
+	bucket, err := bucketmeta.GetBucket.Call(ctx, client.Router, metadata.RootTablet, name)
 	if err != nil {
 		return err
 	}
@@ -35,8 +37,8 @@ func SpreadBucket(ctx context.Context, client *mapclient.Client, name string) er
 		for slot := index; slot < slotCount; slot += len(ids) {
 			bitmap[slot/8] |= 1 << (slot % 8)
 		}
-		request := metadata.TransferRequest{
-			Name: name, ID: bucket.ID, Slots: metadata.SlotSet(bitmap), Destination: id, Reason: metadata.LoadSplit,
+		request := bucketmeta.TransferRequest{
+			Name: name, ID: bucket.ID, Slots: keyspace.SlotSet(bitmap), Destination: id, Reason: bucketmeta.LoadSplit,
 		}
 		if bucket, err = runTransfer(ctx, client, request); err != nil {
 			return err
@@ -49,11 +51,11 @@ func SpreadBucket(ctx context.Context, client *mapclient.Client, name string) er
 }
 
 func runTransfer(
-	ctx context.Context, client *mapclient.Client, request metadata.TransferRequest,
-) (bucket metadata.Bucket, err error) {
-	_, err = metadata.BeginTransfer.Call(ctx, client.Router, metadata.RootTablet, request)
+	ctx context.Context, client *mapclient.Client, request bucketmeta.TransferRequest,
+) (bucket bucketmeta.Bucket, err error) {
+	_, err = bucketmeta.BeginTransfer.Call(ctx, client.Router, metadata.RootTablet, request)
 	for err == nil {
-		bucket, err = metadata.GetBucket.Call(ctx, client.Router, metadata.RootTablet, request.Name)
+		bucket, err = bucketmeta.GetBucket.Call(ctx, client.Router, metadata.RootTablet, request.Name)
 		if err != nil || !bucket.Directory.IsBusy() {
 			break
 		}
@@ -68,17 +70,17 @@ func CreateOldBucket(ctx context.Context, client *mapclient.Client, name, owner 
 	if err != nil {
 		return err
 	}
-	bucket := metadata.Bucket{
-		Name: name, ID: metadata.BucketID(metadata.NewContentID()), Owner: owner,
+	bucket := bucketmeta.Bucket{
+		Name: name, ID: bucketmeta.BucketID(metadata.NewContentID()), Owner: owner,
 		Tablets: clusterMap.ListObjectTablets(), MapVersion: clusterMap.Version,
 	}
-	bucket.CreationEpoch, err = metadata.GetCreationEpoch.Call(ctx, client.Router, metadata.RootTablet, metadata.Empty{})
+	bucket.CreationEpoch, err = bucketmeta.GetCreationEpoch.Call(ctx, client.Router, metadata.RootTablet, metadata.Empty{})
 	if err != nil {
 		return err
 	}
 	if err := metadata.UpdateMarkers(ctx, client.Router, bucket, metadata.CreateMarker); err != nil {
 		return err
 	}
-	_, err = metadata.CreateBucket.Call(ctx, client.Router, metadata.RootTablet, bucket)
+	_, err = bucketmeta.CreateBucket.Call(ctx, client.Router, metadata.RootTablet, bucket)
 	return err
 }

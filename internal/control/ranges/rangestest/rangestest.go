@@ -14,6 +14,8 @@ import (
 	"restripe/internal/base/clock"
 	"restripe/internal/cluster/mapclient"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/bucketmeta"
+	"restripe/internal/metadata/keyspace"
 	"restripe/internal/tablet"
 )
 
@@ -65,7 +67,7 @@ func (shuffler *Shuffler) beginTransfer(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	namesByID, err := metadata.GetBucketNames.Call(ctx, router, metadata.RootTablet, metadata.Empty{})
+	namesByID, err := bucketmeta.GetBucketNames.Call(ctx, router, metadata.RootTablet, metadata.Empty{})
 	if err != nil {
 		return err
 	}
@@ -74,7 +76,7 @@ func (shuffler *Shuffler) beginTransfer(ctx context.Context) error {
 	for _, name = range namesByID {
 		break
 	}
-	bucket, err := metadata.GetBucket.Call(ctx, router, metadata.RootTablet, name)
+	bucket, err := bucketmeta.GetBucket.Call(ctx, router, metadata.RootTablet, name)
 	if err != nil {
 		return err
 	}
@@ -97,18 +99,18 @@ func (shuffler *Shuffler) beginTransfer(ctx context.Context) error {
 		slices.Clone(clusterMap.ListObjectTablets()),
 		func(id tablet.ID) bool { return id == source },
 	)
-	request := metadata.TransferRequest{
+	request := bucketmeta.TransferRequest{
 		Name: name, ID: bucket.ID, Keys: keys, Slots: share.Slots,
-		Destination: others[shuffler.random.IntN(len(others))], Reason: metadata.SizeSplit,
+		Destination: others[shuffler.random.IntN(len(others))], Reason: bucketmeta.SizeSplit,
 	}
 	switch shuffler.random.IntN(6) {
 	case 0:
 		request.Slots = cmp.Or(share.Slots.SelectHalf(), share.Slots)
 	case 1:
-		request.Slots, request.Reason = cmp.Or(share.Slots.SelectHalf(), share.Slots), metadata.TailSplit
+		request.Slots, request.Reason = cmp.Or(share.Slots.SelectHalf(), share.Slots), bucketmeta.TailSplit
 	case 2:
-		request.Slots, request.Reason = metadata.AllSlots, metadata.Conversion
+		request.Slots, request.Reason = keyspace.AllSlots, bucketmeta.Conversion
 	}
-	_, err = metadata.BeginTransfer.Call(ctx, router, metadata.RootTablet, request)
+	_, err = bucketmeta.BeginTransfer.Call(ctx, router, metadata.RootTablet, request)
 	return err
 }

@@ -9,7 +9,7 @@ import (
 	"restripe/internal/gateway/s3/apierror"
 	"restripe/internal/gateway/s3/exchange"
 	"restripe/internal/gateway/s3/xmldoc"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/bucketmeta"
 )
 
 // Nothing is ever public, and a bucket's owner owns all of its objects. Every value of these two settings therefore
@@ -64,14 +64,14 @@ func (handler Handler) PutBucketOwnershipControls(request *exchange.Request, _ *
 	if !slices.Contains(Ownerships, input.Ownership) {
 		return apierror.MalformedXML.Errorf("ObjectOwnership %q is not one of %q", input.Ownership, Ownerships)
 	}
-	return handler.changeConfiguration(request, metadata.ObjectOwnershipField,
-		metadata.Configuration{ObjectOwnership: input.Ownership})
+	return handler.changeConfiguration(request, bucketmeta.ObjectOwnershipField,
+		bucketmeta.Configuration{ObjectOwnership: input.Ownership})
 }
 
 // DeleteBucketOwnershipControls serves the S3 operation of that name.
 func (handler Handler) DeleteBucketOwnershipControls(request *exchange.Request, response *exchange.Response) error {
-	values := metadata.Configuration{ObjectOwnership: deletedOwnership}
-	return response.WriteNoContent(handler.changeConfiguration(request, metadata.ObjectOwnershipField, values))
+	values := bucketmeta.Configuration{ObjectOwnership: deletedOwnership}
+	return response.WriteNoContent(handler.changeConfiguration(request, bucketmeta.ObjectOwnershipField, values))
 }
 
 type publicAccessDocument struct {
@@ -102,16 +102,16 @@ func (handler Handler) PutPublicAccessBlock(request *exchange.Request, _ *exchan
 	if err := request.DecodeBody(&input); err != nil {
 		return err
 	}
-	block := &metadata.PublicAccessBlock{
+	block := &bucketmeta.PublicAccessBlock{
 		BlocksACLs: input.BlockPublicAcls, IgnoresACLs: input.IgnorePublicAcls,
 		BlocksPolicy: input.BlockPublicPolicy, RestrictsBucket: input.RestrictPublicBuckets,
 	}
-	return handler.changeConfiguration(request, metadata.PublicAccessBlockField, metadata.Configuration{PublicAccessBlock: block})
+	return handler.changeConfiguration(request, bucketmeta.PublicAccessBlockField, bucketmeta.Configuration{PublicAccessBlock: block})
 }
 
 // DeletePublicAccessBlock serves the S3 operation of that name.
 func (handler Handler) DeletePublicAccessBlock(request *exchange.Request, response *exchange.Response) error {
-	return response.WriteNoContent(handler.changeConfiguration(request, metadata.PublicAccessBlockField, metadata.Configuration{}))
+	return response.WriteNoContent(handler.changeConfiguration(request, bucketmeta.PublicAccessBlockField, bucketmeta.Configuration{}))
 }
 
 // GetBucketACL serves the S3 operation of that name.

@@ -7,7 +7,7 @@ import (
 
 	"restripe/internal/gateway/s3/exchange"
 	"restripe/internal/gateway/s3/xmldoc"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/bucketmeta"
 )
 
 type createBucketRequest struct {
@@ -33,17 +33,17 @@ func (handler Handler) CreateBucket(request *exchange.Request, response *exchang
 			return err
 		}
 	}
-	configuration := metadata.Configuration{ObjectOwnership: findOwnership(request.Header.Get(exchange.OwnershipHeader))}
+	configuration := bucketmeta.Configuration{ObjectOwnership: findOwnership(request.Header.Get(exchange.OwnershipHeader))}
 	if configuration.Tags, err = exchange.CollectTags(input.Tags, exchange.MaxBucketTagCount); err != nil {
 		return err
 	}
 	if strings.EqualFold(request.Header.Get(exchange.BucketLockHeader), "true") {
-		configuration.Versioning = metadata.VersioningEnabled
+		configuration.Versioning = bucketmeta.VersioningEnabled
 		configuration.ObjectLock.IsEnabled = true
 	}
 	hasOptions := input.LocationConstraint != "" || configuration.ObjectLock.IsEnabled || len(configuration.Tags) > 0
 	err = handler.backend.CreateBucket(request.Context, request.Bucket, configuration)
-	if errors.Is(err, metadata.ErrBucketExists) && !hasOptions {
+	if errors.Is(err, bucketmeta.ErrBucketExists) && !hasOptions {
 		// In its default region, S3 lets the owner create a bucket again.
 		err = nil
 	}

@@ -5,11 +5,11 @@ import (
 
 	"restripe/internal/gateway/s3/apierror"
 	"restripe/internal/gateway/s3/exchange"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/bucketmeta"
 )
 
-func (handler Handler) changeConfiguration(request *exchange.Request, field metadata.ConfigurationField, values metadata.Configuration) error {
-	return handler.backend.ChangeConfiguration(request.Context, request.Bucket, metadata.ConfigurationChange{Field: field, Values: values})
+func (handler Handler) changeConfiguration(request *exchange.Request, field bucketmeta.ConfigurationField, values bucketmeta.Configuration) error {
+	return handler.backend.ChangeConfiguration(request.Context, request.Bucket, bucketmeta.ConfigurationChange{Field: field, Values: values})
 }
 
 // GetBucketVersioning serves the S3 operation of that name.
@@ -19,7 +19,7 @@ func (handler Handler) GetBucketVersioning(request *exchange.Request, response *
 		return err
 	}
 	return response.WriteResult("VersioningConfiguration", struct {
-		Status metadata.Versioning `xml:",omitempty"`
+		Status bucketmeta.Versioning `xml:",omitempty"`
 	}{configuration.Versioning})
 }
 
@@ -27,7 +27,7 @@ func (handler Handler) GetBucketVersioning(request *exchange.Request, response *
 func (handler Handler) PutBucketVersioning(request *exchange.Request, _ *exchange.Response) error {
 	var input struct {
 		XMLName   xml.Name `xml:"VersioningConfiguration"`
-		Status    metadata.Versioning
+		Status    bucketmeta.Versioning
 		MfaDelete string
 	}
 	switch err := request.DecodeBody(&input); {
@@ -35,10 +35,10 @@ func (handler Handler) PutBucketVersioning(request *exchange.Request, _ *exchang
 		return err
 	case input.MfaDelete != "" && input.MfaDelete != "Disabled":
 		return apierror.NotImplemented.Errorf("MfaDelete %q is not implemented", input.MfaDelete)
-	case input.Status != metadata.VersioningEnabled && input.Status != metadata.VersioningSuspended:
-		return apierror.MalformedXML.Errorf("Status %q is neither %s nor %s", input.Status, metadata.VersioningEnabled, metadata.VersioningSuspended)
+	case input.Status != bucketmeta.VersioningEnabled && input.Status != bucketmeta.VersioningSuspended:
+		return apierror.MalformedXML.Errorf("Status %q is neither %s nor %s", input.Status, bucketmeta.VersioningEnabled, bucketmeta.VersioningSuspended)
 	}
-	return handler.changeConfiguration(request, metadata.VersioningField, metadata.Configuration{Versioning: input.Status})
+	return handler.changeConfiguration(request, bucketmeta.VersioningField, bucketmeta.Configuration{Versioning: input.Status})
 }
 
 // GetBucketTagging serves the S3 operation of that name.
@@ -59,10 +59,10 @@ func (handler Handler) PutBucketTagging(request *exchange.Request, response *exc
 	if err != nil {
 		return err
 	}
-	return response.WriteNoContent(handler.changeConfiguration(request, metadata.TagsField, metadata.Configuration{Tags: tags}))
+	return response.WriteNoContent(handler.changeConfiguration(request, bucketmeta.TagsField, bucketmeta.Configuration{Tags: tags}))
 }
 
 // DeleteBucketTagging serves the S3 operation of that name.
 func (handler Handler) DeleteBucketTagging(request *exchange.Request, response *exchange.Response) error {
-	return response.WriteNoContent(handler.changeConfiguration(request, metadata.TagsField, metadata.Configuration{}))
+	return response.WriteNoContent(handler.changeConfiguration(request, bucketmeta.TagsField, bucketmeta.Configuration{}))
 }

@@ -9,7 +9,7 @@ import (
 	"restripe/internal/gateway/s3/exchange"
 	"restripe/internal/gateway/s3/sse"
 	"restripe/internal/gateway/s3/xmldoc"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/bucketmeta"
 )
 
 type encryptionRule struct {
@@ -63,7 +63,7 @@ func (handler Handler) PutBucketEncryption(request *exchange.Request, _ *exchang
 	if _, err := request.Encryption.CreateKey(request.Context, policy); err != nil {
 		return err
 	}
-	return handler.changeConfiguration(request, metadata.EncryptionField, metadata.Configuration{Encryption: policy})
+	return handler.changeConfiguration(request, bucketmeta.EncryptionField, bucketmeta.Configuration{Encryption: policy})
 }
 
 // GetBucketEncryption reports the cluster's default for a bucket without one.
@@ -85,5 +85,5 @@ func (handler Handler) GetBucketEncryption(request *exchange.Request, response *
 
 // DeleteBucketEncryption serves the S3 operation of that name.
 func (handler Handler) DeleteBucketEncryption(request *exchange.Request, response *exchange.Response) error {
-	return response.WriteNoContent(handler.changeConfiguration(request, metadata.EncryptionField, metadata.Configuration{}))
+	return response.WriteNoContent(handler.changeConfiguration(request, bucketmeta.EncryptionField, bucketmeta.Configuration{}))
 }

@@ -6,16 +6,16 @@ package bucketapi
 import (
 	"context"
 
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/bucketmeta"
 )
 
 // Backend stores buckets and their configurations.
 type Backend interface {
-	CreateBucket(ctx context.Context, name string, configuration metadata.Configuration) error
+	CreateBucket(ctx context.Context, name string, configuration bucketmeta.Configuration) error
 	HeadBucket(ctx context.Context, name string) error
 	DeleteBucket(ctx context.Context, name string) error
-	GetConfiguration(ctx context.Context, bucket string) (metadata.Configuration, error)
-	ChangeConfiguration(ctx context.Context, bucket string, change metadata.ConfigurationChange) error
+	GetConfiguration(ctx context.Context, bucket string) (bucketmeta.Configuration, error)
+	ChangeConfiguration(ctx context.Context, bucket string, change bucketmeta.ConfigurationChange) error
 }
 
 // Handler serves the operations on a bucket.

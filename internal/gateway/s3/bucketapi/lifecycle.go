@@ -7,7 +7,7 @@ import (
 	"restripe/internal/gateway/s3/apierror"
 	"restripe/internal/gateway/s3/exchange"
 	"restripe/internal/gateway/s3/xmldoc"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/bucketmeta"
 	"restripe/internal/metadata/lifecycle"
 )
 
@@ -41,7 +41,7 @@ func (handler Handler) PutBucketLifecycleConfiguration(request *exchange.Request
 	if err != nil {
 		return err
 	}
-	return handler.changeConfiguration(request, metadata.LifecycleField, metadata.Configuration{Lifecycle: rules})
+	return handler.changeConfiguration(request, bucketmeta.LifecycleField, bucketmeta.Configuration{Lifecycle: rules})
 }
 
 // GetBucketLifecycleConfiguration serves the S3 operation of that name.
@@ -61,5 +61,5 @@ func (handler Handler) GetBucketLifecycleConfiguration(request *exchange.Request
 
 // DeleteBucketLifecycle serves the S3 operation of that name.
 func (handler Handler) DeleteBucketLifecycle(request *exchange.Request, response *exchange.Response) error {
-	return response.WriteNoContent(handler.changeConfiguration(request, metadata.LifecycleField, metadata.Configuration{}))
+	return response.WriteNoContent(handler.changeConfiguration(request, bucketmeta.LifecycleField, bucketmeta.Configuration{}))
 }

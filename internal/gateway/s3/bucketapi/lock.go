@@ -6,7 +6,7 @@ import (
 	"restripe/internal/cluster/access"
 	"restripe/internal/gateway/s3/apierror"
 	"restripe/internal/gateway/s3/exchange"
-	"restripe/internal/metadata"
+	"restripe/internal/metadata/bucketmeta"
 )
 
 const (
@@ -15,7 +15,7 @@ const (
 )
 
 type defaultRetention struct {
-	Mode        metadata.RetentionMode
+	Mode        bucketmeta.RetentionMode
 	Days, Years *int
 }
 
@@ -27,8 +27,8 @@ type lockDocument struct {
 	Rule              *lockRule
 }
 
-func (document lockDocument) parseLock() (metadata.ObjectLock, error) {
-	lock := metadata.ObjectLock{IsEnabled: true}
+func (document lockDocument) parseLock() (bucketmeta.ObjectLock, error) {
+	lock := bucketmeta.ObjectLock{IsEnabled: true}
 	if document.ObjectLockEnabled != lockEnabled {
 		return lock, apierror.MalformedXML.Errorf("ObjectLockEnabled is %q, but the only valid value is %s", document.ObjectLockEnabled, lockEnabled)
 	} else if document.Rule == nil {
@@ -61,7 +61,7 @@ func (handler Handler) PutObjectLockConfiguration(request *exchange.Request, _ *
 	if err != nil {
 		return err
 	}
-	return handler.changeConfiguration(request, metadata.ObjectLockField, metadata.Configuration{ObjectLock: lock})
+	return handler.changeConfiguration(request, bucketmeta.ObjectLockField, bucketmeta.Configuration{ObjectLock: lock})
 }
 
 // GetObjectLockConfiguration serves the S3 operation of that name.

@@ -19,6 +19,7 @@ import (
 	"restripe/internal/gateway/s3/xmldoc"
 	"restripe/internal/gateway/writepath"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/bucketmeta"
 	"restripe/internal/metadata/lifecycle"
 )
 
@@ -30,33 +31,33 @@ const (
 )
 
 var codeByKind = map[errkind.Kind]apierror.Code{
-	metadata.ErrNoSuchBucket:       apierror.NoSuchBucket,
-	metadata.ErrBucketExists:       apierror.BucketAlreadyOwnedByYou,
-	metadata.ErrBucketNameTaken:    apierror.BucketAlreadyExists,
-	metadata.ErrTooManyBuckets:     apierror.TooManyBuckets,
-	access.ErrForeignBucket:        apierror.AccessDenied,
-	access.ErrQuotaExceeded:        apierror.QuotaExceeded,
-	metadata.ErrBucketNotEmpty:     apierror.BucketNotEmpty,
-	metadata.ErrNoSuchKey:          apierror.NoSuchKey,
-	lifecycle.ErrMalformed:         apierror.MalformedXML,
-	lifecycle.ErrInvalidValue:      apierror.InvalidArgument,
-	metadata.ErrNoSuchVersion:      apierror.NoSuchVersion,
-	metadata.ErrDeleteMarker:       apierror.MethodNotAllowed,
-	metadata.ErrLocked:             apierror.AccessDenied,
-	metadata.ErrInvalidBucketState: apierror.InvalidBucketState,
-	metadata.ErrNoSuchUpload:       apierror.NoSuchUpload,
-	metadata.ErrInvalidPart:        apierror.InvalidPart,
-	metadata.ErrPartTooSmall:       apierror.EntityTooSmall,
-	metadata.ErrPreconditionFailed: apierror.PreconditionFailed,
-	metadata.ErrBadChecksum:        apierror.BadDigest,
-	object.ErrBadDigest:            apierror.BadDigest,
-	writepath.ErrIncompleteBody:    apierror.IncompleteBody,
-	object.ErrInvalidRange:         apierror.InvalidRange,
-	budget.ErrQueueFull:            apierror.SlowDown,
-	cluster.ErrNotInitialized:      apierror.ServiceUnavailable,
-	errkind.Unavailable:            apierror.ServiceUnavailable,
-	errkind.NoSpace:                apierror.InsufficientStorage,
-	errkind.Invalid:                apierror.InvalidRequest,
+	bucketmeta.ErrNoSuchBucket:       apierror.NoSuchBucket,
+	bucketmeta.ErrBucketExists:       apierror.BucketAlreadyOwnedByYou,
+	bucketmeta.ErrBucketNameTaken:    apierror.BucketAlreadyExists,
+	bucketmeta.ErrTooManyBuckets:     apierror.TooManyBuckets,
+	access.ErrForeignBucket:          apierror.AccessDenied,
+	access.ErrQuotaExceeded:          apierror.QuotaExceeded,
+	metadata.ErrBucketNotEmpty:       apierror.BucketNotEmpty,
+	metadata.ErrNoSuchKey:            apierror.NoSuchKey,
+	lifecycle.ErrMalformed:           apierror.MalformedXML,
+	lifecycle.ErrInvalidValue:        apierror.InvalidArgument,
+	metadata.ErrNoSuchVersion:        apierror.NoSuchVersion,
+	metadata.ErrDeleteMarker:         apierror.MethodNotAllowed,
+	bucketmeta.ErrLocked:             apierror.AccessDenied,
+	bucketmeta.ErrInvalidBucketState: apierror.InvalidBucketState,
+	metadata.ErrNoSuchUpload:         apierror.NoSuchUpload,
+	metadata.ErrInvalidPart:          apierror.InvalidPart,
+	metadata.ErrPartTooSmall:         apierror.EntityTooSmall,
+	metadata.ErrPreconditionFailed:   apierror.PreconditionFailed,
+	metadata.ErrBadChecksum:          apierror.BadDigest,
+	object.ErrBadDigest:              apierror.BadDigest,
+	writepath.ErrIncompleteBody:      apierror.IncompleteBody,
+	object.ErrInvalidRange:           apierror.InvalidRange,
+	budget.ErrQueueFull:              apierror.SlowDown,
+	cluster.ErrNotInitialized:        apierror.ServiceUnavailable,
+	errkind.Unavailable:              apierror.ServiceUnavailable,
+	errkind.NoSpace:                  apierror.InsufficientStorage,
+	errkind.Invalid:                  apierror.InvalidRequest,
 }
 
 type errorResult struct {

@@ -10,11 +10,12 @@ import (
 	"restripe/internal/base/datakey"
 	"restripe/internal/gateway/object"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/bucketmeta"
 )
 
 // Backend stores objects and multipart uploads.
 type Backend interface {
-	GetConfiguration(ctx context.Context, bucket string) (metadata.Configuration, error)
+	GetConfiguration(ctx context.Context, bucket string) (bucketmeta.Configuration, error)
 	// GetDefaultEncryption makes no call if it has a record of the bucket, which may be outdated.
 	GetDefaultEncryption(ctx context.Context, bucket string) (datakey.Policy, error)
 

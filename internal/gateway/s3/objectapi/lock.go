@@ -12,6 +12,7 @@ import (
 	"restripe/internal/gateway/s3/exchange"
 	"restripe/internal/gateway/s3/timestamp"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/bucketmeta"
 )
 
 // retentionTimeFormat keeps milliseconds, as S3 does.
@@ -26,14 +27,14 @@ func validateLegalHold(status metadata.LegalHold, code apierror.Code) error {
 
 type retentionDocument struct {
 	XMLName         xml.Name `xml:"Retention"`
-	Mode            metadata.RetentionMode
+	Mode            bucketmeta.RetentionMode
 	RetainUntilDate string
 }
 
 // parseRetention returns the zero retention if both fields are empty.
-func (document retentionDocument) parseRetention(now time.Time, code apierror.Code) (metadata.Retention, error) {
+func (document retentionDocument) parseRetention(now time.Time, code apierror.Code) (bucketmeta.Retention, error) {
 	if document.Mode == "" && document.RetainUntilDate == "" {
-		return metadata.Retention{}, nil
+		return bucketmeta.Retention{}, nil
 	}
 	retainUntil, isValid := timestamp.ParseTime(document.RetainUntilDate)
 	var err error
@@ -42,13 +43,13 @@ func (document retentionDocument) parseRetention(now time.Time, code apierror.Co
 		err = code.Errorf("retain-until date %q is not an ISO 8601 time with a time zone", document.RetainUntilDate)
 	case !retainUntil.After(now):
 		err = apierror.InvalidArgument.Errorf("retain-until date %s is not in the future", document.RetainUntilDate)
-	case document.Mode == metadata.Compliance && retainUntil.After(now.AddDate(exchange.MaxRetentionYears, 0, 1)):
+	case document.Mode == bucketmeta.Compliance && retainUntil.After(now.AddDate(exchange.MaxRetentionYears, 0, 1)):
 		// The extra day allows for a client's clock and time zone. Governance needs no bound, since it can be bypassed.
 		err = apierror.InvalidArgument.Errorf("retain-until date %s is more than %d years ahead, the maximum in %s mode",
 			document.RetainUntilDate, exchange.MaxRetentionYears, document.Mode)
 	}
 	// Without the truncation, a client could not extend the retention to the time that it has read.
-	return metadata.Retention{Mode: document.Mode, RetainUntil: retainUntil.Truncate(time.Millisecond)}, cmp.Or(exchange.ValidateRetentionMode(document.Mode, code), err)
+	return bucketmeta.Retention{Mode: document.Mode, RetainUntil: retainUntil.Truncate(time.Millisecond)}, cmp.Or(exchange.ValidateRetentionMode(document.Mode, code), err)
 }
 
 // parseLockHeaders sets the retention and the legal hold of attributes.
@@ -58,7 +59,7 @@ func parseLockHeaders(header http.Header, now time.Time, attributes *metadata.At
 			return err
 		}
 	}
-	retention := retentionDocument{Mode: metadata.RetentionMode(header.Get(exchange.LockModeHeader)), RetainUntilDate: header.Get(exchange.RetainUntilHeader)}
+	retention := retentionDocument{Mode: bucketmeta.RetentionMode(header.Get(exchange.LockModeHeader)), RetainUntilDate: header.Get(exchange.RetainUntilHeader)}
 	attributes.Retention, err = retention.parseRetention(now, apierror.InvalidArgument)
 	return err
 }
