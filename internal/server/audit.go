@@ -17,7 +17,7 @@ var readOnlyAdminMethods = []string{
 
 // stepMethods are repeated many times by a command that has one event of its own.
 var stepMethods = []string{
-	"audit.AppendEvent", "controller.FlushOutbox", "metadata.RestoreRecords", "suspension.Update",
+	"audit.AppendEvent", "controller.FlushOutbox", "metadata.RestoreRecords", "metadata.UpdateSuspension",
 }
 
 // getAuditMode records every method that only administrators may call, unless one of the lists above has it. Of the

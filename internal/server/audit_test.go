@@ -31,9 +31,9 @@ func TestEveryAdministrativeMethodIsAudited(t *testing.T) {
 		"metadata.FindRunningBatch": isReadOnly, "metadata.GetBucketNames": isReadOnly,
 		"upgrade.ListRefusals": isReadOnly,
 		"credentials.List":     isReadOnly, "usage.GetActivity": isReadOnly, "usage.GetStorage": isReadOnly,
-		"controller.FlushOutbox":  "it only hastens background work",
-		"metadata.RestoreRecords": "coordinator.FinishRestore has the event",
-		"suspension.Update":       "tablet.export has the event",
+		"controller.FlushOutbox":    "it only hastens background work",
+		"metadata.RestoreRecords":   "coordinator.FinishRestore has the event",
+		"metadata.UpdateSuspension": "tablet.export has the event",
 
 		"restore.Begin":       "coordinator.FinishRestore has the event",
 		"restore.InspectNode": isReadOnly,
