@@ -18,7 +18,7 @@ const maxAnnouncedWitnessCount = 64
 // waitForFirstMap keeps a server from trusting the clock of its own machine after a restart. The map of a new cluster is empty.
 func (node *process) waitForFirstMap(ctx context.Context) (*cluster.Map, error) {
 	_, err := node.cluster.SyncMapToVersion(ctx, 1)
-	if errors.Is(err, coordinator.ErrNotInitialized) {
+	if errors.Is(err, cluster.ErrNotInitialized) {
 		err = nil
 	}
 	return node.cluster.GetMap(), err

@@ -95,7 +95,7 @@ func (records *membershipRecords) setRootResult(membership tablet.Membership, er
 func (records *membershipRecords) readFirstMap(ctx context.Context) {
 	for {
 		_, err := records.cluster.SyncMapToVersion(ctx, 1)
-		if errors.Is(err, coordinator.ErrNotInitialized) {
+		if errors.Is(err, cluster.ErrNotInitialized) {
 			records.mutex.Lock()
 			defer records.mutex.Unlock()
 			records.isRootUninitialized = true

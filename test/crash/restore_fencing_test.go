@@ -194,7 +194,7 @@ func TestRestartedMetadataServersAcceptWritesOfRunningRestore(t *testing.T) {
 	c.startMetadataServers()
 	require.NoError(t, sendBatch())
 	_, err := bucketmeta.GetBucketNames.Call(c.ctx, c.client.Router, metadata.RootTablet, metadata.Empty{})
-	require.ErrorIs(t, err, coordinator.ErrNotInitialized, "an incomplete tablet has answered")
+	require.ErrorIs(t, err, cluster.ErrNotInitialized, "an incomplete tablet has answered")
 }
 
 func TestRestoreOutlastsRestartOfAllMetadataServers(t *testing.T) {

@@ -38,9 +38,10 @@ func (disk DiskIdentity) ValidateReplacement(holder cluster.NodeInfo) error {
 		"mount that disk, or run `restripe format` if it has been replaced", holder.Name)
 }
 
-// admitNode decides whether the node of reply may claim its name. observations hold the latest replies of all nodes.
+// admitNode decides whether the node of reply may claim its name. holderReply is the latest reply of the
+// node that has this name, or nil.
 func (editor mapEditor) admitNode(
-	holders map[string]cluster.Node, observations map[topology.NodeID]*observation, reply *ProbeReply,
+	holders map[string]cluster.Node, holderReply, reply *ProbeReply,
 ) error {
 	node, isKnown, err := editor.findNode(reply.Info.ID)
 	if err != nil {
@@ -49,8 +50,8 @@ func (editor mapEditor) admitNode(
 	holder := holders[reply.Info.Name]
 	isHeld := holder.State == cluster.NodeUp && holder.ID != reply.Info.ID && holder.Address != reply.Info.Address
 	// Otherwise two running nodes that have exchanged their names would wait for each other.
-	if seen := observations[holder.ID]; isKnown && seen != nil && seen.reply != nil {
-		isHeld = isHeld && seen.reply.Info.Name == holder.Name
+	if isKnown && holderReply != nil {
+		isHeld = isHeld && holderReply.Info.Name == holder.Name
 	}
 	if isHeld {
 		return errkind.Conflict.Errorf("the node at %s is up and already has the name %q", holder.Address, holder.Name)
@@ -72,9 +73,9 @@ func (editor mapEditor) admitNode(
 }
 
 // indexNameHolders returns the nodes that have not been replaced, by name.
-func (editor mapEditor) indexNameHolders() map[string]cluster.Node {
-	holders := make(map[string]cluster.Node, len(editor.Nodes))
-	for _, node := range editor.Nodes {
+func indexNameHolders(clusterMap *cluster.Map) map[string]cluster.Node {
+	holders := make(map[string]cluster.Node, len(clusterMap.Nodes))
+	for _, node := range clusterMap.Nodes {
 		if node.State != cluster.NodeReplaced {
 			holders[node.Name] = node
 		}
@@ -151,14 +152,14 @@ func newDisplacedNode(node cluster.Node) cluster.Node {
 	return displaced
 }
 
-func (service *Service) countExpectedBytes(ctx context.Context, id topology.NodeID) (int64, error) {
+func (relay *registrationRelay) countExpectedBytes(ctx context.Context, id topology.NodeID) (int64, error) {
 	collectUsage := func(ctx context.Context, _ []struct{}) (reporting.UsageReport, error) {
-		clusterMap, err := service.cluster.SyncMap(ctx)
+		clusterMap, err := relay.client.SyncMap(ctx)
 		if err != nil {
 			return reporting.UsageReport{}, err
 		}
-		return reporting.CollectNodeUsage(ctx, service.cluster, clusterMap)
+		return reporting.CollectNodeUsage(ctx, relay.client, clusterMap)
 	}
-	usage, err := service.usageRequests.SubmitRequest(ctx, struct{}{}, collectUsage)
+	usage, err := relay.usageRequests.SubmitRequest(ctx, struct{}{}, collectUsage)
 	return usage.Nodes[id].StoredBytes, err
 }

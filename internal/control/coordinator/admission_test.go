@@ -46,7 +46,7 @@ func TestAdmissionOfUnknownNodes(t *testing.T) {
 		})
 		f.editMap(func(editor mapEditor) error {
 			reply := &ProbeReply{Info: cluster.NodeInfo{ID: 2, Name: test.name, Roles: listed.Roles}, DiskIdentity: test.disk}
-			require.ErrorIs(t, editor.admitNode(editor.indexNameHolders(), nil, reply), test.expected, description)
+			require.ErrorIs(t, editor.admitNode(indexNameHolders(editor.Map), nil, reply), test.expected, description)
 			return nil
 		})
 	}
@@ -57,7 +57,7 @@ func TestNameIsHeldWhileItsRunningHolderReportsIt(t *testing.T) {
 	holder := cluster.NodeInfo{ID: holderID, Name: "first", Address: "a:1"}
 	f := newRootFixture(t, cluster.Node{NodeInfo: holder, State: cluster.NodeUp})
 	f.editMap(func(editor mapEditor) error {
-		return editor.claimName(editor.indexNameHolders(), cluster.NodeInfo{ID: knownID, Name: "second", Address: "b:1"})
+		return editor.claimName(indexNameHolders(editor.Map), cluster.NodeInfo{ID: knownID, Name: "second", Address: "b:1"})
 	})
 	for _, test := range []struct {
 		claimerID    topology.NodeID
@@ -71,9 +71,8 @@ func TestNameIsHeldWhileItsRunningHolderReportsIt(t *testing.T) {
 	} {
 		f.editMap(func(editor mapEditor) error {
 			holder.Name = test.reportedName
-			observations := map[topology.NodeID]*observation{holderID: {reply: &ProbeReply{Info: holder}}}
 			reply := &ProbeReply{Info: cluster.NodeInfo{ID: test.claimerID, Name: "first", Address: "b:1"}}
-			require.ErrorIs(t, editor.admitNode(editor.indexNameHolders(), observations, reply), test.expected, "%+v", test)
+			require.ErrorIs(t, editor.admitNode(indexNameHolders(editor.Map), &ProbeReply{Info: holder}, reply), test.expected, "%+v", test)
 			return nil
 		})
 	}
@@ -84,7 +83,7 @@ func TestReplacedDiskTakesOnlyItsOwnNameBack(t *testing.T) {
 	f := newRootFixture(t, cluster.Node{NodeInfo: oldDisk, Epoch: 1})
 	registerNode := func(info cluster.NodeInfo, expected error) *cluster.Map {
 		return f.editMap(func(editor mapEditor) error {
-			holders := editor.indexNameHolders()
+			holders := indexNameHolders(editor.Map)
 			require.ErrorIs(t, editor.admitNode(holders, nil, &ProbeReply{Info: info}), expected)
 			if expected == nil {
 				require.NoError(t, editor.claimName(holders, info))
@@ -109,10 +108,10 @@ func TestOnlyANewNodeReplacesTheHolderOfItsName(t *testing.T) {
 			holder := cluster.Node{NodeInfo: cluster.NodeInfo{ID: holderID, Name: "voter"}, DownReason: reason, Epoch: 1}
 			f := newRootFixture(t, holder)
 			f.editMap(func(editor mapEditor) error {
-				return editor.claimName(editor.indexNameHolders(), cluster.NodeInfo{ID: knownID, Name: "storage"})
+				return editor.claimName(indexNameHolders(editor.Map), cluster.NodeInfo{ID: knownID, Name: "storage"})
 			})
 			nodes := f.editMap(func(editor mapEditor) error {
-				return editor.claimName(editor.indexNameHolders(), cluster.NodeInfo{ID: claimerID, Name: "voter"})
+				return editor.claimName(indexNameHolders(editor.Map), cluster.NodeInfo{ID: claimerID, Name: "voter"})
 			}).Nodes
 			require.Equal(t, "voter", nodes[claimerID].Name)
 			if claimerID == knownID {
@@ -120,7 +119,7 @@ func TestOnlyANewNodeReplacesTheHolderOfItsName(t *testing.T) {
 				require.Equal(t, holder, nodes[holderID])
 			} else {
 				require.Equal(t, cluster.NodeReplaced, nodes[holderID].State)
-				require.False(t, isPlannedOutage(nodes[holderID]))
+				require.False(t, nodes[holderID].IsPlannedOutage())
 			}
 		}
 	}

@@ -89,21 +89,21 @@ type advisor struct {
 	oversized []erasure.Profile
 }
 
-func (c *coordinator) listCohorts(ctx context.Context, _ metadata.Empty) ([]Cohort, error) {
-	clusterMap, err := c.viewMap(ctx, c.leader)
+func (observer *cohortObserver) listCohorts(ctx context.Context, _ metadata.Empty) ([]Cohort, error) {
+	clusterMap, err := observer.root.ViewMap(ctx)
 	if err != nil {
 		return nil, err
 	}
-	usage, err := reporting.CollectCohortUsage(ctx, c.cluster, clusterMap)
+	usage, err := reporting.CollectCohortUsage(ctx, observer.root.Client, clusterMap)
 	if err != nil {
 		return nil, err
 	}
-	now, err := c.leader.GetClock().WaitForTime(ctx)
+	now, err := observer.root.Leader.GetClock().WaitForTime(ctx)
 	if err != nil {
 		return nil, err
 	}
 	cohortNodes := listCohortNodes(clusterMap)
-	advisors, err := tablet.View(ctx, c.leader, func(reader tablet.Reader) (advisors []advisor, err error) {
+	advisors, err := tablet.View(ctx, observer.root.Leader, func(reader tablet.Reader) (advisors []advisor, err error) {
 		for _, name := range slices.Sorted(maps.Keys(clusterMap.CountCohortNodes())) {
 			record, _, recordErr := cohortTable.Get(reader, []byte(name))
 			imported, _, importErr := importTable.Get(reader, []byte(name))
@@ -121,7 +121,9 @@ func (c *coordinator) listCohorts(ctx context.Context, _ metadata.Empty) ([]Coho
 	}
 	cohorts := make([]Cohort, len(advisors))
 	for index, a := range advisors {
-		cohorts[index], err = a.adviseCohort(now, func(request cluster.WaveRequest) (WaveProgress, error) { return c.previewWave(ctx, request) })
+		cohorts[index], err = a.adviseCohort(now, func(request cluster.WaveRequest) (WaveProgress, error) {
+			return observer.waves.previewWave(ctx, request)
+		})
 		if err != nil {
 			return nil, err
 		}

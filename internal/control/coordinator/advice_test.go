@@ -110,7 +110,7 @@ func TestReplacementOfWorkingDiskIsNoFailure(t *testing.T) {
 		test.node.NodeInfo, test.node.State, test.node.Epoch = info, cluster.NodeDown, 1
 		f, record := newRootFixture(t, test.node), cohortRecord{}
 		for _, info.ID = range test.claimers {
-			clusterMap := f.editMap(func(editor mapEditor) error { return editor.claimName(editor.indexNameHolders(), info) })
+			clusterMap := f.editMap(func(editor mapEditor) error { return editor.claimName(indexNameHolders(editor.Map), info) })
 			record.observeCohort(listCohortNodes(clusterMap)[""], observedProfile, observationStart)
 		}
 		require.Equal(t, test.expectedCount, record.getHistory().SumSamples().FailureCount, name)

@@ -20,17 +20,19 @@ const (
 
 // applyAdvice starts the recommended waves if the settings ask for that. It waits for an active wave unless that is
 // blocked. A new wave keeps the targets of the blocked one.
-func (c *coordinator) applyAdvice(ctx context.Context, clusterMap *cluster.Map) error {
+func (observer *cohortObserver) applyAdvice(ctx context.Context, clusterMap *cluster.Map) error {
 	if !clusterMap.Settings.Advice.IsAutomatic || clusterMap.Wave.State == cluster.WavePaused {
 		return nil
 	}
 	if clusterMap.Wave.IsActive() {
-		progress, err := tablet.View(ctx, c.leader, func(reader tablet.Reader) (WaveProgress, error) { return c.getWaveProgress(reader, metadata.Empty{}) })
+		progress, err := tablet.View(ctx, observer.root.Leader, func(reader tablet.Reader) (WaveProgress, error) {
+			return readWaveProgress(reader, observer.root.Store)
+		})
 		if err != nil || !progress.Backlog.IsBlocked() {
 			return err
 		}
 	}
-	return errors.Join(c.startAdvisedWaves(ctx, clusterMap), clock.Sleep(ctx, time.Duration(len(clusterMap.Nodes))*adviceIntervalPerNode))
+	return errors.Join(observer.startAdvisedWaves(ctx, clusterMap), clock.Sleep(ctx, time.Duration(len(clusterMap.Nodes))*adviceIntervalPerNode))
 }
 
 // mayApplyAdvice is false if an administrator has cancelled the cohort's wave, or the latest wave has yet to convert it.
@@ -40,21 +42,21 @@ func (cohort Cohort) mayApplyAdvice(latest cluster.Wave) bool {
 	return !cohort.IsFrozen && !isConverting
 }
 
-func (c *coordinator) startAdvisedWaves(ctx context.Context, clusterMap *cluster.Map) error {
+func (observer *cohortObserver) startAdvisedWaves(ctx context.Context, clusterMap *cluster.Map) error {
 	latest := clusterMap.Wave
-	ctx, cancel := context.WithTimeout(ctx, summaryTimeout)
+	ctx, cancel := context.WithTimeout(ctx, usageTimeout)
 	defer cancel()
-	cohorts, err := c.listCohorts(ctx, metadata.Empty{})
+	cohorts, err := observer.listCohorts(ctx, metadata.Empty{})
 	for _, cohort := range cohorts {
 		request, isChange := cohort.GetWaveRequest()
 		if !isChange || !cohort.mayApplyAdvice(latest) || clusterMap.IsCohortPaused(cohort.Name) {
 			continue
 		}
 		request.ExpectedWaveID = new(latest.ID)
-		wave, startErr := c.startWave(ctx, c.leader, tablet.RequestID{}, request)
+		started, startErr := observer.waves.startWave(ctx, tablet.RequestID{}, request)
 		if err = errors.Join(err, startErr); startErr == nil {
 			slog.Info("applied advice", "cohort", cohort.Name, "profile", request.Profile, "reason", cohort.Advice.Reason)
-			latest = wave
+			latest = started
 		}
 	}
 	return err

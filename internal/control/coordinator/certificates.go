@@ -46,7 +46,7 @@ type RevocationRequest struct {
 	MayStopNodes bool
 }
 
-func (service *Service) registerCertificateHandlers(host *tablet.Host) {
+func registerCertificateHandlers(host *tablet.Host, store *mapStore) {
 	ListCertificates.HandleView(host, listCertificates)
 	RegisterCertificate.Handle(host, func(
 		ctx context.Context, leader *tablet.Leader, id tablet.RequestID, _ metadata.Empty,
@@ -58,7 +58,7 @@ func (service *Service) registerCertificateHandlers(host *tablet.Host) {
 	RevokeCertificates.Handle(host, func(
 		ctx context.Context, leader *tablet.Leader, id tablet.RequestID, request RevocationRequest,
 	) (metadata.Empty, error) {
-		return updateMap(ctx, service, leader, id, func(editor mapEditor) (metadata.Empty, error) {
+		return updateMap(ctx, store, leader, id, func(editor mapEditor) (metadata.Empty, error) {
 			return metadata.Empty{}, revokeCertificates(editor, tablet.GetAuditedCaller(ctx), request)
 		})
 	})

@@ -94,7 +94,7 @@ func (record *cohortRecord) updateOutages(nodes []cluster.Node, now time.Time) (
 		delete(absent, node.ID)
 		entry, exists := previous[node.ID]
 		exists = exists && entry.Generation == node.GetGeneration()
-		if !node.State.NeedsRebuild() || !exists && isPlannedOutage(node) {
+		if !node.State.NeedsRebuild() || !exists && node.IsPlannedOutage() {
 			continue
 		}
 		if !exists {
@@ -127,11 +127,6 @@ func (record *cohortRecord) updatePurgedFailures(nodes []cluster.Node, purged ma
 		}
 	}
 	return hasWithdrawn
-}
-
-// isPlannedOutage reports whether an administrator has taken out a node whose disk works.
-func isPlannedOutage(node cluster.Node) bool {
-	return node.HasWorkingDisk || node.Intent.IsDraining && node.DownReason != cluster.DiskFailed || node.Intent.IsRemoved && node.DownReason == 0
 }
 
 func addFailures(history durability.History, outages map[topology.NodeID]outage) {

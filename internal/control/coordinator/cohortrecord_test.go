@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/base/codec"
+	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/control/durability"
 	"restripe/internal/erasure"
@@ -69,4 +70,12 @@ func TestDiskDaysAreCountedInBoundedSpace(t *testing.T) {
 	}
 	require.Len(t, record.History, durability.RetainedDayCount)
 	require.Less(t, len(codec.Encode(record)), 16<<10)
+}
+
+func removeTestNode(f rootFixture, node cluster.Node) cluster.Node {
+	request := IntentRequest{
+		Expected: map[topology.NodeID]cluster.NodeIntent{node.ID: node.Intent},
+		Next:     map[topology.NodeID]cluster.NodeIntent{node.ID: {IsRemoved: true}},
+	}
+	return f.editMap(func(editor mapEditor) error { return setIntents(editor, request) }).Nodes[node.ID]
 }

@@ -7,11 +7,13 @@ import (
 	"time"
 
 	"restripe/internal/base/errkind"
+	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/control/durability"
 	"restripe/internal/control/reporting"
 	"restripe/internal/metadata"
 	"restripe/internal/tablet"
+	"restripe/internal/tablet/leaderterm"
 	"restripe/internal/tablet/table"
 )
 
@@ -19,6 +21,7 @@ const (
 	cohortCheckInterval = time.Second
 	// The tablets are asked about a repair once per this fraction of its age, which bounds the error of its duration.
 	repairAgeFraction = 50
+	usageTimeout      = 10 * time.Second
 	maxImportedModels = 16
 	cohortLockKey     = "cohorts"
 )
@@ -40,6 +43,45 @@ type ImportRequest struct {
 	Cohorts map[string]ModelHistories
 	// ShouldReplace first deletes all that has been imported for these cohorts.
 	ShouldReplace bool
+}
+
+// cohortObserver keeps the failure record of each cohort, and advises on its profile, during one term.
+type cohortObserver struct {
+	root  rootTerm
+	waves *waveTracker
+	// repairsCheckedAt belongs to observeCohorts.
+	repairsCheckedAt time.Time
+}
+
+// newCohortObserver returns the observer of root's term. It previews and starts waves through waves.
+func newCohortObserver(root rootTerm, waves *waveTracker) *cohortObserver {
+	return &cohortObserver{root: root, waves: waves}
+}
+
+// registerAdviceHandlers makes host serve the package's methods of the root tablet.
+func registerAdviceHandlers(host *tablet.Host, store *mapStore, lookup leaderterm.Lookup[cohortObserver]) {
+	handleMapUpdate(store, host, ImportHistories, importHistories)
+	leaderterm.Handle(lookup, host, ListCohorts, (*cohortObserver).listCohorts)
+}
+
+// ListTasks returns the periodic work of the observer.
+func (observer *cohortObserver) ListTasks() []Task {
+	return []Task{
+		{Description: "observe cohorts", Interval: cohortCheckInterval, Run: observer.observeCohorts},
+		{Description: "apply advice", Interval: adviceCheckInterval, Run: observer.applyAdvice},
+	}
+}
+
+// ListUnrepairedNodes records the current outages, and returns the nodes whose repair has not ended.
+func (observer *cohortObserver) ListUnrepairedNodes(ctx context.Context) (map[topology.NodeID]bool, error) {
+	isUnrepaired := map[topology.NodeID]bool{}
+	err := observer.updateCohortRecords(ctx, func(record *cohortRecord) bool {
+		for id, entry := range record.Outages {
+			isUnrepaired[id] = isUnrepaired[id] || !entry.IsRepaired
+		}
+		return false
+	})
+	return isUnrepaired, err
 }
 
 func importHistories(editor mapEditor, request ImportRequest) error {
@@ -70,13 +112,13 @@ func importHistories(editor mapEditor, request ImportRequest) error {
 }
 
 // updateCohortRecords observes every cohort under the current map, and stores the records that are due or that change reports as changed.
-func (c *coordinator) updateCohortRecords(ctx context.Context, change func(*cohortRecord) bool) error {
-	return tablet.UpdateLocally(ctx, c.leader, cohortLockKey, func(transaction *tablet.Transaction) error {
-		loaded, err := c.loadSnapshot(transaction)
+func (observer *cohortObserver) updateCohortRecords(ctx context.Context, change func(*cohortRecord) bool) error {
+	return tablet.UpdateLocally(ctx, observer.root.Leader, cohortLockKey, func(transaction *tablet.Transaction) error {
+		loaded, err := observer.root.Store.loadMap(transaction)
 		if err != nil {
 			return err
 		}
-		for cohort, nodes := range listCohortNodes(loaded.Map) {
+		for cohort, nodes := range listCohortNodes(loaded) {
 			record, _, err := cohortTable.Get(transaction, []byte(cohort))
 			if err != nil {
 				return err
@@ -90,24 +132,24 @@ func (c *coordinator) updateCohortRecords(ctx context.Context, change func(*coho
 }
 
 // observeCohorts records disk-days, failures and the durations of repairs.
-func (c *coordinator) observeCohorts(ctx context.Context, clusterMap *cluster.Map) error {
+func (observer *cohortObserver) observeCohorts(ctx context.Context, clusterMap *cluster.Map) error {
 	isRepairCheckDue := false
-	err := c.updateCohortRecords(ctx, func(record *cohortRecord) bool {
+	err := observer.updateCohortRecords(ctx, func(record *cohortRecord) bool {
 		lostAt := record.getLatestUnrepairedLoss()
-		isRepairCheckDue = isRepairCheckDue || !lostAt.IsZero() && time.Since(c.repairsCheckedAt) > c.leader.GetClock().GetTime().Sub(lostAt)/repairAgeFraction
+		isRepairCheckDue = isRepairCheckDue || !lostAt.IsZero() && time.Since(observer.repairsCheckedAt) > observer.root.GetTime().Sub(lostAt)/repairAgeFraction
 		return false
 	})
 	if err != nil || !isRepairCheckDue {
 		return err
 	}
-	c.repairsCheckedAt = time.Now()
-	usageCtx, cancel := context.WithTimeout(ctx, summaryTimeout)
+	observer.repairsCheckedAt = time.Now()
+	usageCtx, cancel := context.WithTimeout(ctx, usageTimeout)
 	defer cancel()
-	usage, err := reporting.CollectCohortUsage(usageCtx, c.cluster, clusterMap)
+	usage, err := reporting.CollectCohortUsage(usageCtx, observer.root.Client, clusterMap)
 	if err != nil {
 		return err
 	}
-	return c.updateCohortRecords(ctx, func(record *cohortRecord) bool {
-		return record.finishRepairs(clusterMap, usage, c.leader.GetClock().GetTime())
+	return observer.updateCohortRecords(ctx, func(record *cohortRecord) bool {
+		return record.finishRepairs(clusterMap, usage, observer.root.GetTime())
 	})
 }

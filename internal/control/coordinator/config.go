@@ -41,7 +41,7 @@ func initializeCluster(
 		if isRepeat, err := access.HasKeyPair(transaction, request.FirstKey); isRepeat || err != nil {
 			return err
 		}
-		if _, exists, err := configTable.Get(transaction, nil); exists || err != nil {
+		if _, exists, err := readConfig(transaction); exists || err != nil {
 			return cmp.Or(err, errkind.Conflict.Errorf("the cluster is already initialized"))
 		}
 		request.FirstKey.CreatedAt = transaction.GetTime()

@@ -92,28 +92,10 @@ func (counters *waveCounters) getNodeLoad(clusterMap *cluster.Map) (load NodeLoa
 	return load
 }
 
-// collectCounters probes the storage nodes that are up, and returns the replies that arrive within counterTimeout.
-func (c *coordinator) collectCounters(ctx context.Context, clusterMap *cluster.Map) map[topology.NodeID]*ProbeReply {
-	startedAt := time.Now()
-	c.probeNodes(ctx, clusterMap, clusterMap.ListNodes(cluster.Node.IsUpStorage), counterTimeout)
-	return c.listReplies(startedAt)
-}
-
-// collectRecentCounters is collectCounters for a command. In a large cluster it takes the replies of the failure detector's
-// latest round, so that the command's cost does not grow with the nodes.
-func (c *coordinator) collectRecentCounters(ctx context.Context, clusterMap *cluster.Map) map[topology.NodeID]*ProbeReply {
-	if !hasDelegates(clusterMap) {
-		return c.collectCounters(ctx, clusterMap)
-	}
-	since := time.Now().Add(-probeTimeout)
-	c.probeNodes(ctx, clusterMap, c.listUnansweredNodes(clusterMap.ListNodes(cluster.Node.IsUpStorage), since), counterTimeout)
-	return c.listReplies(since)
-}
-
-// updateCounters brings c.counters up to date. Until isFinal, it uses the failure detector's replies.
-func (c *coordinator) updateCounters(ctx context.Context, clusterMap *cluster.Map, isFinal bool) error {
-	if c.counters.WaveID != clusterMap.Wave.ID {
-		stored, err := tablet.View(ctx, c.leader, func(reader tablet.Reader) (waveCounters, error) {
+// updateCounters brings tracker.counters up to date. Until isFinal, it uses the failure detector's replies.
+func (tracker *waveTracker) updateCounters(ctx context.Context, clusterMap *cluster.Map, isFinal bool) error {
+	if tracker.counters.WaveID != clusterMap.Wave.ID {
+		stored, err := tablet.View(ctx, tracker.root.Leader, func(reader tablet.Reader) (waveCounters, error) {
 			stored, _, err := counterTable.Get(reader, nil)
 			return stored, err
 		})
@@ -121,12 +103,12 @@ func (c *coordinator) updateCounters(ctx context.Context, clusterMap *cluster.Ma
 			return err
 		}
 		// Earlier replies may precede the stored counters.
-		c.counters = stored
-		c.counters.loadedAt = time.Now()
+		tracker.counters = stored
+		tracker.counters.loadedAt = time.Now()
 	}
 	if isFinal {
-		c.collectCounters(ctx, clusterMap)
+		tracker.monitor.collectCounters(ctx, clusterMap)
 	}
-	c.counters.addReplies(c.listReplies(c.counters.loadedAt))
+	tracker.counters.addReplies(tracker.monitor.listReplies(tracker.counters.loadedAt))
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/mapclient"
 	"restripe/internal/config"
 	"restripe/internal/rpc"
 )
@@ -25,8 +26,13 @@ const probeLinkMethod rpc.Method[linkRequest, bool] = "coordinator.ProbeLink"
 
 type linkRequest struct{ Caller, Callee topology.Peer }
 
-func (service *Service) relayLinkProbe(ctx context.Context, request linkRequest) (bool, error) {
-	return ProbePeer.Call(ctx, service.cluster.RPC, request.Caller, request.Callee)
+// registerLivenessDelegate makes server relay the probes of links.
+func registerLivenessDelegate(server *rpc.Server, client *mapclient.Client) {
+	handleAsDelegate(server, client, probeLinkMethod, relayLinkProbe)
+}
+
+func relayLinkProbe(ctx context.Context, client *mapclient.Client, request linkRequest) (bool, error) {
+	return ProbePeer.Call(ctx, client.RPC, request.Caller, request.Callee)
 }
 
 // getAffinity is the rendezvous hash of two address hashes.
@@ -54,6 +60,7 @@ func newDelegate(peer topology.Peer) delegate { return delegate{peer, xxh3.HashS
 // delegateSet is empty if the coordinator calls all nodes itself.
 type delegateSet []delegate
 
+// hasDelegates reports whether the cluster is too large for the root's leader to call every node itself.
 func hasDelegates(clusterMap *cluster.Map) bool { return len(clusterMap.Nodes) > maxDirectNodeCount }
 
 // listDelegates returns the metadata servers of a large cluster that are up and not suspect. If most are suspect, the
@@ -100,14 +107,24 @@ func (delegates delegateSet) selectDelegates(node cluster.Node) (primary, second
 
 // callDelegate calls method on peer. For the zero peer it runs handler in this process.
 func callDelegate[Request, Response any](
-	ctx context.Context, service *Service, peer topology.Peer, method rpc.Method[Request, Response],
-	handler func(context.Context, Request) (Response, error), request Request,
+	ctx context.Context, client *mapclient.Client, peer topology.Peer, method rpc.Method[Request, Response],
+	handler func(context.Context, *mapclient.Client, Request) (Response, error), request Request,
 ) (Response, error) {
 	if peer == (topology.Peer{}) {
-		return handler(ctx, request)
+		return handler(ctx, client, request)
 	}
-	return method.Call(ctx, service.cluster.RPC, peer, request)
+	return method.Call(ctx, client.RPC, peer, request)
 }
 
 // nodeErrors holds the errors of those nodes of a request that had one, by address. Copies of a directory share an ID.
 type nodeErrors map[string]*errkind.Encoded
+
+// handleAsDelegate makes server serve the calls of callDelegate.
+func handleAsDelegate[Request, Response any](
+	server *rpc.Server, client *mapclient.Client, method rpc.Method[Request, Response],
+	handler func(context.Context, *mapclient.Client, Request) (Response, error),
+) {
+	method.Handle(server, func(ctx context.Context, request Request) (Response, error) {
+		return handler(ctx, client, request)
+	})
+}

@@ -13,7 +13,10 @@ import (
 	"restripe/internal/control/reporting"
 )
 
-const emptyNodeCheckInterval = 5 * time.Second
+const (
+	emptyNodeCheckInterval = 5 * time.Second
+	emptyNodeTimeout       = 10 * time.Second
+)
 
 // maxExcludedFraction keeps the exclusion of a rack to one in this many nodes.
 const maxExcludedFraction = 5
@@ -44,9 +47,9 @@ func (m *monitor) updateEmptyNodes(ctx context.Context, clusterMap *cluster.Map)
 	var emptyNodes []topology.NodeID
 	nodes := clusterMap.ListNodes(mayHoldShards)
 	if hasSuspectLinks && slices.ContainsFunc(nodes, func(node cluster.Node) bool { return node.State != cluster.NodeUp }) {
-		ctx, cancel := context.WithTimeout(ctx, summaryTimeout)
+		ctx, cancel := context.WithTimeout(ctx, emptyNodeTimeout)
 		defer cancel()
-		usage, err := reporting.CollectNodeUsage(ctx, m.cluster, clusterMap)
+		usage, err := reporting.CollectNodeUsage(ctx, m.root.Client, clusterMap)
 		if err != nil {
 			return err
 		}

@@ -24,7 +24,6 @@ var (
 // hostFixture has one rack, whose nodes all answer. Their IDs count from 1, host by host.
 type hostFixture struct {
 	rootFixture
-	monitor    *monitor
 	initialMap *cluster.Map
 }
 
@@ -34,7 +33,6 @@ func getHostAddress(hostIndex int, id topology.NodeID) string {
 
 func newHostFixture(t *testing.T, profile erasure.Profile, hostSizes ...int) hostFixture {
 	f := hostFixture{rootFixture: newRootFixture(t, cluster.Node{})}
-	f.monitor = newMonitor(t.Context(), f.service, f.leader)
 	f.initialMap = f.editMap(func(editor mapEditor) error {
 		var id topology.NodeID
 		for hostIndex, nodeCount := range hostSizes {
@@ -44,7 +42,6 @@ func newHostFixture(t *testing.T, profile erasure.Profile, hostSizes ...int) hos
 					ID: id, Name: fmt.Sprint("n", id), Address: getHostAddress(hostIndex, id), Rack: "r0", Cohort: "c0", Roles: []config.Role{config.RoleStorage},
 				}
 				editor.putNode(cluster.Node{State: cluster.NodeUp, NodeInfo: info, Epoch: 1})
-				f.addReply(info)
 			}
 		}
 		next := editor.Config
@@ -55,14 +52,7 @@ func newHostFixture(t *testing.T, profile erasure.Profile, hostSizes ...int) hos
 	return f
 }
 
-func (f hostFixture) addReply(info cluster.NodeInfo) {
-	f.monitor.addResults("a", time.Now(), probeResult{Node: info.ID, Reply: &ProbeReply{Info: info}})
-}
-
 func (f hostFixture) stopNodes(ids ...topology.NodeID) *cluster.Map {
-	for _, id := range ids {
-		f.monitor.addResults("a", time.Now(), probeResult{Node: id, Failure: unreachableFailure})
-	}
 	return f.setNodeStates(cluster.NodeDown, ids...)
 }
 
@@ -116,7 +106,6 @@ func requirePolicyFits(t *testing.T, clusterMap *cluster.Map, messageAndArgument
 // restartNodes lets the nodes answer at their initial addresses, each in its own edit.
 func (f hostFixture) restartNodes(ids ...topology.NodeID) (current *cluster.Map) {
 	for _, id := range ids {
-		f.addReply(f.initialMap.Nodes[id].NodeInfo)
 		current = f.setNodeStates(cluster.NodeUp, id)
 	}
 	return current
@@ -131,27 +120,13 @@ func (f hostFixture) moveNode(id, nextID topology.NodeID, hostIndex int) *cluste
 }
 
 func (f hostFixture) registerNode(info cluster.NodeInfo) *cluster.Map {
-	f.addReply(info)
 	return f.editMap(func(editor mapEditor) error {
-		if err := editor.claimName(editor.indexNameHolders(), info); err != nil {
-			return err
-		}
-		return f.monitor.finishNodeEdit(editor)
+		return editor.claimName(indexNameHolders(editor.Map), info)
 	})
 }
 
-// replaceMonitor simulates a new leader that has probed all nodes once.
-func (f *hostFixture) replaceMonitor(t *testing.T) {
-	former := f.monitor
-	f.monitor = newMonitor(t.Context(), f.service, f.leader)
-	for id, seen := range former.observations {
-		if seen.failedAt.IsZero() {
-			f.addReply(seen.reply.Info)
-		} else {
-			f.stopNodes(id)
-		}
-	}
-}
+// replaceLeader simulates a failover, after which only the committed records remain.
+func (f *hostFixture) replaceLeader() { f.Store = newMapStore() }
 
 // addNode registers a storage node with a new name.
 func (f hostFixture) addNode(id topology.NodeID, hostIndex int) {
@@ -318,7 +293,7 @@ func TestNewAddressOfAHostRefusesNoNodeAndKeepsThePolicy(t *testing.T) {
 				for index, id := range ids {
 					switch id {
 					case scenario.failoverID:
-						f.replaceMonitor(t)
+						f.replaceLeader()
 					case scenario.detectionID:
 						f.stopNodes(ids[index:]...)
 					}
@@ -332,14 +307,14 @@ func TestNewAddressOfAHostRefusesNoNodeAndKeepsThePolicy(t *testing.T) {
 func TestChangeOfHostFromAHostThatStoppedBeforeAFailoverKeepsTheHostToleranceOfWrites(t *testing.T) {
 	f := newHostFixture(t, wideHostProfile, 3, 3, 3, 3, 3)
 	f.stopNodes(4, 5, 6)
-	f.replaceMonitor(t)
+	f.replaceLeader()
 	requireHostTolerantWrites(t, f.moveNode(4, 4, 0))
 }
 
 func TestChangeOfHostAfterAFailoverKeepsTheHostToleranceOfWrites(t *testing.T) {
 	f := newHostFixture(t, wideHostProfile, 3, 3, 3, 3, 3)
 	f.stopNodes(4, 7, 8, 9)
-	f.replaceMonitor(t)
+	f.replaceLeader()
 	requireHostTolerantWrites(t, f.moveNode(4, 4, 0))
 }
 
@@ -367,7 +342,7 @@ func TestChangeOfHostToANewAddressOfAnotherHostKeepsTheHostToleranceOfWrites(t *
 				f := newHostFixture(t, wideHostProfile, 3, 3, 3, 3, 3)
 				f.stopNodes(1, 2, 3, 4, 5, 6)
 				if hasFailover {
-					f.replaceMonitor(t)
+					f.replaceLeader()
 				}
 				for _, id := range ids {
 					requireHostTolerantWrites(t, f.moveNode(id, id, 10))
@@ -407,7 +382,7 @@ func TestChangeOfHostToAHostAddedAfterTheStopKeepsTheHostToleranceOfWrites(t *te
 		f.addNode(id, 10)
 	}
 	// Without declared hosts, the added nodes may be new disks of the stopped host at its new address.
-	require.Equal(t, placement.NodeDomain, f.editMap(f.monitor.finishNodeEdit).FailureDomain)
+	require.Equal(t, placement.NodeDomain, f.getMap().FailureDomain)
 	f.restartNodes(4, 5, 6)
 	f.stopNodes(4, 5, 6)
 	requireHostTolerantWrites(t, f.moveNode(4, 4, 10))
@@ -456,7 +431,7 @@ func TestAddedDiskOnAStoppedDestinationKeepsTheHostToleranceOfWrites(t *testing.
 					f.restartNodes(id)
 				}
 			}
-			requireHostTolerantWrites(t, f.editMap(f.monitor.finishNodeEdit))
+			requireHostTolerantWrites(t, f.getMap())
 		})
 	}
 }

@@ -18,14 +18,14 @@ import (
 
 // rootFixture is a root tablet without background tasks. Its map starts with one node.
 type rootFixture struct {
-	t       *testing.T
-	service *Service
-	leader  *tablet.Leader
+	rootTerm
+	t *testing.T
 }
 
+// newRootFixture starts a root with the default settings and node.
 func newRootFixture(t *testing.T, node cluster.Node) rootFixture {
-	f := rootFixture{t, NewService(nil), tablettest.StartLeader(t)}
-	require.NoError(t, tablet.UpdateLocally(t.Context(), f.leader, "", func(transaction *tablet.Transaction) error {
+	f := rootFixture{rootTerm{Store: newMapStore(), Leader: tablettest.StartLeader(t), Client: mapclient.New(nil, nil)}, t}
+	require.NoError(t, tablet.UpdateLocally(t.Context(), f.Leader, "", func(transaction *tablet.Transaction) error {
 		editor := mapEditor{transaction: transaction}
 		editor.putConfig(cluster.Config{Settings: metadata.NewDefaultSettings()})
 		editor.putNode(node)
@@ -34,9 +34,15 @@ func newRootFixture(t *testing.T, node cluster.Node) rootFixture {
 	return f
 }
 
+// editMap requires that edit succeeds, and returns the resulting map.
 func (f rootFixture) editMap(edit func(mapEditor) error) *cluster.Map {
-	require.NoError(f.t, f.service.editMap(f.t.Context(), f.leader, edit))
-	clusterMap, err := f.service.viewMap(f.t.Context(), f.leader)
+	require.NoError(f.t, f.EditMap(f.t.Context(), edit))
+	return f.getMap()
+}
+
+// getMap returns the current map.
+func (f rootFixture) getMap() *cluster.Map {
+	clusterMap, err := f.ViewMap(f.t.Context())
 	require.NoError(f.t, err)
 	return clusterMap
 }
@@ -63,7 +69,7 @@ func TestRemovalBeforeTheRepairDelayCountsDeadNodes(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			var record cohortRecord
-			for _, node := range []cluster.Node{test.node, newRootFixture(t, test.node).removeNode(test.node)} {
+			for _, node := range []cluster.Node{test.node, removeTestNode(newRootFixture(t, test.node), test.node)} {
 				record.observeCohort([]cluster.Node{node}, observedProfile, observationStart)
 			}
 			require.Equal(t, test.expectedCount, record.getHistory().SumSamples().FailureCount)
@@ -105,7 +111,7 @@ func TestReplacedNodeMayReturnBeforeOrAfterItsPurge(t *testing.T) {
 	require.Equal(t, node, f.editMap(func(editor mapEditor) error { return editor.reinsertPurgedMember(node.GetPeer()) }).Nodes[1])
 	require.Empty(t, f.editMap(purge).Nodes)
 	f.editMap(func(editor mapEditor) error {
-		holders, reply := editor.indexNameHolders(), &ProbeReply{Info: node.NodeInfo, DiskIdentity: DiskIdentity{HasJoined: true}}
+		holders, reply := indexNameHolders(editor.Map), &ProbeReply{Info: node.NodeInfo, DiskIdentity: DiskIdentity{HasJoined: true}}
 		return errors.Join(editor.admitNode(holders, nil, reply), editor.claimName(holders, node.NodeInfo))
 	})
 	require.Equal(t, cluster.Node{NodeInfo: node.NodeInfo, State: cluster.NodeUp, Epoch: 6}, f.editMap(purge).Nodes[1])

@@ -17,7 +17,7 @@ func TestChangedLabelsAwaitConfirmation(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			info := cluster.NodeInfo{ID: id, Name: "n1", Incarnation: 2, Rack: "r2", Cohort: "new"}
 			f := newRootFixture(t, recorded)
-			node := f.editMap(func(editor mapEditor) error { return editor.claimName(editor.indexNameHolders(), info) }).Nodes[id]
+			node := f.editMap(func(editor mapEditor) error { return editor.claimName(indexNameHolders(editor.Map), info) }).Nodes[id]
 			info.FreeBytes = 1 << 30
 			for _, node := range []cluster.Node{node, applyInfo(node, info)} {
 				require.Equal(t, recorded.GetLabels(), node.GetLabels())

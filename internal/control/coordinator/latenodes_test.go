@@ -18,7 +18,7 @@ import (
 
 // applyIntent returns the error of setIntents, whose changes it discards in that case.
 func (f hostFixture) applyIntent(t *testing.T, id topology.NodeID, intent cluster.NodeIntent) error {
-	return f.service.editMap(t.Context(), f.leader, func(editor mapEditor) error {
+	return f.EditMap(t.Context(), func(editor mapEditor) error {
 		expected := map[topology.NodeID]cluster.NodeIntent{}
 		for _, node := range editor.Nodes {
 			expected[node.ID] = node.Intent
@@ -140,7 +140,7 @@ func TestJointRemovalDoesNotCountALateNodeOfAChangedHost(t *testing.T) {
 				f.moveNode(id, id, 10)
 			}
 			applyJointIntent := func(firstID, secondID topology.NodeID) error {
-				return f.service.editMap(t.Context(), f.leader, func(editor mapEditor) error {
+				return f.EditMap(t.Context(), func(editor mapEditor) error {
 					return setIntents(editor, IntentRequest{Next: map[topology.NodeID]cluster.NodeIntent{firstID: intent, secondID: intent}})
 				})
 			}
@@ -164,7 +164,7 @@ func TestJointRemovalDoesNotCountLateNodesOfTwoHosts(t *testing.T) {
 		for _, id := range ids {
 			request.Next[id] = cluster.NodeIntent{IsRemoved: true}
 		}
-		return f.service.editMap(t.Context(), f.leader, func(editor mapEditor) error { return setIntents(editor, request) })
+		return f.EditMap(t.Context(), func(editor mapEditor) error { return setIntents(editor, request) })
 	}
 	require.ErrorIs(t, removeNodes(12, 17, 5), errkind.Conflict)
 	require.NoError(t, removeNodes(12, 17, 1), "the first host has a spare node")

@@ -18,10 +18,10 @@ func TestCollectionDoesNotAwaitTheSweepsOfLaterRequests(t *testing.T) {
 		editor.putConfig(next)
 		return nil
 	})
-	c := &coordinator{monitor: &monitor{Service: f.service, leader: f.leader}}
-	c.sweeper.records = map[topology.NodeID]sweepRecord{1: {CollectionEpoch: 1}}
+	s := newSweeper(f.rootTerm, nil, nil)
+	s.records = map[topology.NodeID]sweepRecord{1: {CollectionEpoch: 1}}
 	for collectionEpoch, expectedCount := range []int{1, 0, 1} {
-		nodeCount, err := c.countPendingSweeps(t.Context(), uint64(collectionEpoch))
+		nodeCount, err := s.servePendingSweepCount(t.Context(), uint64(collectionEpoch))
 		require.NoError(t, err)
 		require.Equal(t, expectedCount, nodeCount, "collectionEpoch %d", collectionEpoch)
 	}

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"math/rand/v2"
 
 	"restripe/internal/cluster"
 	"restripe/internal/control/fencing"
@@ -18,14 +19,32 @@ const movedBytesTable table.Table[int64] = 'Q'
 
 const lineageLockKey = "lineages"
 
-// readRootLineage fails with ErrNotInitialized if the root has no configuration.
-func (service *Service) readRootLineage(reader tablet.Reader) (storage.Lineage, error) {
-	loaded, err := service.loadSnapshot(reader)
+// lineageLedger holds the lineages that the root has accepted from the tablets, and issues the root's own.
+type lineageLedger struct {
+	store *mapStore
+	// issuerID is random; see getIssuerID.
+	issuerID uint64
+}
+
+// newLineageLedger returns the ledger of this process.
+func newLineageLedger(store *mapStore) *lineageLedger {
+	return &lineageLedger{store: store, issuerID: rand.Uint64()}
+}
+
+// RegisterHandlers makes host serve the claims of the tablets.
+func (ledger *lineageLedger) RegisterHandlers(host *tablet.Host) {
+	fencing.ConfirmLineages.Handle(host, ledger.confirmLineages)
+	handleMapUpdate(ledger.store, host, fencing.ReportRegression, reportRegression)
+}
+
+// readRootLineage fails with cluster.ErrNotInitialized if the root has no configuration.
+func (ledger *lineageLedger) readRootLineage(reader tablet.Reader) (storage.Lineage, error) {
+	loaded, err := ledger.store.loadMap(reader)
 	if err != nil {
 		return storage.Lineage{}, err
 	}
 	lineage, err := fencing.ReadLineage(reader, loaded.Restore.Epoch)
-	lineage.IssuerID = service.getIssuerID(loaded.Restore)
+	lineage.IssuerID = ledger.getIssuerID(loaded.Restore)
 	if err == nil {
 		lineage.MovedBytes, _, err = movedBytesTable.Get(reader, nil)
 	}
@@ -33,24 +52,24 @@ func (service *Service) readRootLineage(reader tablet.Reader) (storage.Lineage, 
 }
 
 // getIssuerID changes with the quarantine of lost moves, so that the nodes keep refusing the late calls that precede it.
-func (service *Service) getIssuerID(restore cluster.Restore) uint64 {
+func (ledger *lineageLedger) getIssuerID(restore cluster.Restore) uint64 {
 	if restore.HasLostMoves {
-		return ^service.issuerID
+		return ^ledger.issuerID
 	}
-	return service.issuerID
+	return ledger.issuerID
 }
 
 // confirmLineages is a single read unless a claim has a new token or new moves.
-func (service *Service) confirmLineages(
+func (ledger *lineageLedger) confirmLineages(
 	ctx context.Context, leader *tablet.Leader, _ tablet.RequestID, claims []fencing.LineageClaim,
 ) (fencing.LineageConfirmation, error) {
 	hasNewHead := false
 	confirmation, err := tablet.View(ctx, leader, func(reader tablet.Reader) (fencing.LineageConfirmation, error) {
-		rootLineage, err := service.readRootLineage(reader)
+		rootLineage, err := ledger.readRootLineage(reader)
 		if err != nil {
 			return fencing.LineageConfirmation{}, err
 		}
-		loaded, err := service.loadSnapshot(reader)
+		loaded, err := ledger.store.loadMap(reader)
 		if err != nil {
 			return fencing.LineageConfirmation{}, err
 		}
@@ -66,11 +85,11 @@ func (service *Service) confirmLineages(
 			return confirmation, err
 		}
 		// detectRootRegression may have raised that count since the view, and the nodes admit the raised one.
-		config, _, err := configTable.Get(transaction, nil)
+		config, _, err := readConfig(transaction)
 		if err != nil {
 			return confirmation, err
 		}
-		confirmation.HasLostMoves, root.IssuerID = config.Restore.HasLostMoves, service.getIssuerID(config.Restore)
+		confirmation.HasLostMoves, root.IssuerID = config.Restore.HasLostMoves, ledger.getIssuerID(config.Restore)
 		confirmation.Heads, err = acceptClaims(transaction, root.RestoreEpoch, claims, func(key []byte, head storage.Lineage, addedBytes int64) {
 			acceptedLineageTable.Put(transaction, key, head)
 			root.MovedBytes += addedBytes

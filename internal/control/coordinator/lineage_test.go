@@ -14,7 +14,7 @@ import (
 )
 
 func TestRootAcceptsOnlyLineagesThatExtendTheAcceptedOne(t *testing.T) {
-	leader, service := tablettest.StartLeader(t), NewService(nil)
+	leader, ledger := tablettest.StartLeader(t), newLineageLedger(newMapStore())
 	setRestoreEpoch := func(epoch volumemeta.RestoreEpoch) {
 		require.NoError(t, tablet.UpdateLocally(t.Context(), leader, "", func(transaction *tablet.Transaction) error {
 			mapEditor{transaction: transaction}.putConfig(cluster.Config{Restore: cluster.Restore{Epoch: epoch}})
@@ -25,7 +25,7 @@ func TestRootAcceptsOnlyLineagesThatExtendTheAcceptedOne(t *testing.T) {
 		return fencing.LineageClaim{Tablet: id, Lineage: storage.Lineage{RestoreEpoch: restoreEpoch, Tokens: tokens}}
 	}
 	listVerdicts := func(claims ...fencing.LineageClaim) (areAccepted []bool) {
-		confirmation, err := service.confirmLineages(t.Context(), leader, tablet.RequestID{}, claims)
+		confirmation, err := ledger.confirmLineages(t.Context(), leader, tablet.RequestID{}, claims)
 		require.NoError(t, err)
 		for _, claim := range claims {
 			areAccepted = append(areAccepted, claim.Lineage.Extends(confirmation.Heads[claim.Tablet]))

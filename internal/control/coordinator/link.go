@@ -87,7 +87,8 @@ func (m *monitor) startLinkProbes(clusterMap *cluster.Map, delegates delegateSet
 func (m *monitor) probeLink(delegate topology.Peer, caller, callee cluster.Node, seen *linkObservation) {
 	ctx, cancel := context.WithTimeout(m.term, probeLifetime)
 	defer cancel()
-	hasAnswered, err := callDelegate(ctx, m.Service, delegate, probeLinkMethod, m.relayLinkProbe, linkRequest{caller.GetPeer(), callee.GetPeer()})
+	request := linkRequest{caller.GetPeer(), callee.GetPeer()}
+	hasAnswered, err := callDelegate(ctx, m.root.Client, delegate, probeLinkMethod, relayLinkProbe, request)
 
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

@@ -11,6 +11,7 @@ import (
 
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/mapclient"
 	"restripe/internal/config"
 	"restripe/internal/metadata"
 )
@@ -74,7 +75,7 @@ func TestExclusionIsBounded(t *testing.T) {
 		"200 nodes in all racks":        {3993, 33, 0, listLinks(listNodeIDs(1, 200, 1), listNodeIDs(201, 400, 1)), nil, nil},
 	} {
 		clusterMap := &cluster.Map{Config: cluster.Config{Settings: metadata.NewDefaultSettings()}, Nodes: map[topology.NodeID]cluster.Node{}}
-		m := newMonitor(t.Context(), nil, nil)
+		m := newMonitor(t.Context(), rootTerm{Client: mapclient.New(nil, nil)}, nil)
 		for index, id := range listNodeIDs(1, testCase.nodeCount, 1) {
 			info := cluster.NodeInfo{ID: id, Rack: fmt.Sprint(index % testCase.rackCount), Roles: []config.Role{config.RoleStorage}}
 			clusterMap.Nodes[id] = cluster.Node{NodeInfo: info, State: cluster.NodeUp}

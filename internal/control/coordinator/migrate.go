@@ -15,12 +15,12 @@ import (
 // writes any record, so no record of the new format precedes the new number. Only activateLevel raises it further.
 //
 // Formats 2 to 4 only add fields and tables, so the migration rewrites no record but the configuration.
-func (service *Service) serveDelta(ctx context.Context, leader *tablet.Leader, _ tablet.RequestID, since uint64) (cluster.Delta, error) {
-	loaded, err := tablet.View(ctx, leader, service.loadSnapshot)
+func (store *mapStore) serveDelta(ctx context.Context, leader *tablet.Leader, _ tablet.RequestID, since uint64) (cluster.Delta, error) {
+	loaded, err := tablet.View(ctx, leader, store.loadSnapshot)
 	if err == nil && loaded.FormatVersion < release.MinLevel {
-		if err = service.editMap(ctx, leader, raiseFormat); err == nil {
+		if err = store.editMap(ctx, leader, raiseFormat); err == nil {
 			slog.Info("raised the format of the metadata records", "from", loaded.FormatVersion, "to", release.MinLevel)
-			loaded, err = tablet.View(ctx, leader, service.loadSnapshot)
+			loaded, err = tablet.View(ctx, leader, store.loadSnapshot)
 		}
 	}
 	if err != nil {
@@ -29,10 +29,12 @@ func (service *Service) serveDelta(ctx context.Context, leader *tablet.Leader, _
 	return loaded.getDelta(since), nil
 }
 
+// hasOlderFormat reports whether stored awaits raiseFormat.
 func hasOlderFormat(stored cluster.Config) bool {
 	return stored.FormatVersion >= cluster.MinFormatVersion && stored.FormatVersion < release.MinLevel
 }
 
+// raiseFormat migrates a configuration of a format below release.MinLevel.
 func raiseFormat(editor mapEditor) error {
 	if editor.FormatVersion >= release.MinLevel {
 		return nil

@@ -36,10 +36,10 @@ func TestOlderRecordsFormatIsRaisedBeforeMapIsServed(t *testing.T) {
 		if storedFormat < expectedFormat {
 			config.ProtectionChangeCount = 1
 		}
-		delta, err := NewService(nil).serveDelta(t.Context(), leader, tablet.RequestID{}, 0)
+		delta, err := newMapStore().serveDelta(t.Context(), leader, tablet.RequestID{}, 0)
 		require.NoError(t, err)
 		require.Equal(t, config, *delta.Config)
-		stored, err := NewService(nil).viewMap(t.Context(), leader)
+		stored, err := newMapStore().viewMap(t.Context(), leader)
 		require.NoError(t, err)
 		require.Equal(t, config, stored.Config)
 		require.Equal(t, delta.Version, stored.Version)
@@ -78,11 +78,10 @@ func TestUpgradePausesConversionsOnlyIfVolumesMayExceedTheFailureDomain(t *testi
 				editor.putConfig(stored)
 				return nil
 			})
-			delta, err := f.service.serveDelta(t.Context(), f.leader, tablet.RequestID{}, 0)
-			require.NoError(t, err)
-			require.Equal(t, test.expectedDomain, delta.Config.FailureDomain)
-			require.Equal(t, test.isPausedExpected, delta.Config.IsPausedByUpgrade)
-			require.Equal(t, test.isPausedExpected, delta.Config.IsCohortPaused("c0"))
+			upgraded := f.editMap(raiseFormat).Config
+			require.Equal(t, test.expectedDomain, upgraded.FailureDomain)
+			require.Equal(t, test.isPausedExpected, upgraded.IsPausedByUpgrade)
+			require.Equal(t, test.isPausedExpected, upgraded.IsCohortPaused("c0"))
 			if test.isPausedExpected {
 				resumed := f.editMap(func(editor mapEditor) error {
 					return setWaveState(editor, WaveStateRequest{State: cluster.WaveRunning})

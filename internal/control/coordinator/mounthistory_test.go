@@ -129,7 +129,7 @@ func (history *mountHistory) runNode(
 }
 
 func (history *mountHistory) registerNode(identity nodedisk.Identity, name string) error {
-	editor, holders := history.editor, history.editor.indexNameHolders()
+	editor, holders := history.editor, indexNameHolders(history.editor.Map)
 	editor.changes = &mapChanges{nodes: map[topology.NodeID]cluster.Node{}}
 	reply := &ProbeReply{
 		Info: cluster.NodeInfo{
@@ -194,7 +194,7 @@ func (history *mountHistory) startServer(serverIndex int) error {
 
 // verifyNames requires that each node holds one of the names, so that none has been replaced and no name is free.
 func (history *mountHistory) verifyNames() error {
-	holders := history.editor.indexNameHolders()
+	holders := indexNameHolders(history.editor.Map)
 	for _, node := range history.nodes {
 		if name := history.editor.Nodes[node.id].Name; holders[name].ID != node.id || !slices.Contains(history.names, name) {
 			return fmt.Errorf("node %s holds no name: %+v", node.id, history.editor.Nodes[node.id])
@@ -206,7 +206,7 @@ func (history *mountHistory) verifyNames() error {
 // replaceDevices follows the procedure for failed disks on the node that has the server's name.
 func (history *mountHistory) replaceDevices(serverIndex int, mounts []int) error {
 	name := history.names[serverIndex]
-	holderID := history.editor.indexNameHolders()[name].ID
+	holderID := indexNameHolders(history.editor.Map)[name].ID
 	node := history.nodes[slices.IndexFunc(history.nodes, func(node *modelNode) bool { return node.id == holderID })]
 	if _, err := nodedisk.Format(node.devices.getFileSystems(), newMountSettings(name), mountClusterID); err == nil {
 		return fmt.Errorf("the complete directory of node %s was formatted", node.id)

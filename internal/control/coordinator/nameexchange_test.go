@@ -35,7 +35,7 @@ func TestNodesThatExchangeNamesKeepTheirIntents(t *testing.T) {
 			cluster.Node{NodeInfo: cluster.NodeInfo{ID: earlyID, Name: "disk1"}, Epoch: 1})
 		registerNode := func(id topology.NodeID, name string) *cluster.Map {
 			return f.editMap(func(editor mapEditor) error {
-				return editor.claimName(editor.indexNameHolders(), cluster.NodeInfo{ID: id, Name: name})
+				return editor.claimName(indexNameHolders(editor.Map), cluster.NodeInfo{ID: id, Name: name})
 			})
 		}
 		replaced := registerNode(earlyID, "disk0").Nodes[lateID]
@@ -66,7 +66,7 @@ func TestLateRackWhoseNamesKnownNodesHaveTakenKeepsRackToleranceRequired(t *test
 	f.startWave(profile)
 	clusterMap := f.editMap(func(editor mapEditor) error {
 		require.Equal(t, placement.RackDomain, editor.FailureDomain)
-		holders := editor.indexNameHolders()
+		holders := indexNameHolders(editor.Map)
 		for index, early := range nodes[:rackSize] {
 			early.Name, early.Address = nodes[rackSize+index].Name, nodes[rackSize+index].Address
 			require.NoError(t, editor.claimName(holders, early.NodeInfo))

@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"cmp"
-	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -84,20 +83,13 @@ func (seen *observation) confirmFailure(confirmedAt time.Time) {
 	}
 }
 
-// isSuspect accepts a nil observation, as do hasAnsweredSince and getInfoSince.
+// isSuspect accepts a nil observation, as does hasAnsweredSince.
 func (seen *observation) isSuspect() bool {
 	return seen != nil && (seen.isLate || !seen.failedAt.IsZero()) && !seen.isDown
 }
 
 func (seen *observation) hasAnsweredSince(since time.Time) bool {
 	return seen != nil && seen.reply != nil && !seen.answeredAt.Before(since)
-}
-
-func (seen *observation) getInfoSince(since time.Time) (cluster.NodeInfo, error) {
-	if seen.hasAnsweredSince(since) {
-		return seen.reply.Info, nil
-	}
-	return cluster.NodeInfo{}, errors.New(cmp.Or(cmp.Or(seen, &observation{}).failure.Message, cluster.NoAnswer.String()))
 }
 
 // applyEvidence measures the repair delay between failed probes, so a pause of the probers makes no node lost.

@@ -90,7 +90,7 @@ func TestRestoreGivesRunningNodesNewEpochs(t *testing.T) {
 	backup := cluster.Delta{Config: &cluster.Config{Settings: metadata.NewDefaultSettings()}, Nodes: []cluster.Node{{NodeInfo: info, State: cluster.NodeUp, Epoch: 3}}}
 	_, err := finishRestore(t.Context(), leader, tablet.RequestID{}, RestoredMap{backup, []cluster.NodeInfo{info}})
 	require.NoError(t, err)
-	restored, err := NewService(nil).viewMap(t.Context(), leader)
+	restored, err := newMapStore().viewMap(t.Context(), leader)
 	require.NoError(t, err)
 	require.EqualValues(t, 4, restored.Nodes[info.ID].Epoch)
 }

@@ -12,7 +12,7 @@ import (
 
 // runTerm is one round of a new leader, after observe has added evidence about node 1. It returns that node's record.
 func (f rootFixture) runTerm(observe func(*monitor)) cluster.Node {
-	m := newMonitor(f.t.Context(), f.service, f.leader)
+	m := newMonitor(f.t.Context(), f.rootTerm, nil)
 	return f.editMap(func(editor mapEditor) error {
 		m.inheritOutages(editor.Map)
 		observe(m)

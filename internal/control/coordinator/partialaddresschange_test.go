@@ -12,17 +12,14 @@ import (
 
 // registerNodes applies the replies of infos in one edit.
 func (f hostFixture) registerNodes(infos ...cluster.NodeInfo) *cluster.Map {
-	for _, info := range infos {
-		f.addReply(info)
-	}
 	return f.editMap(func(editor mapEditor) error {
-		holders := editor.indexNameHolders()
+		holders := indexNameHolders(editor.Map)
 		for _, info := range infos {
 			if err := editor.claimName(holders, info); err != nil {
 				return err
 			}
 		}
-		return f.monitor.finishNodeEdit(editor)
+		return nil
 	})
 }
 
@@ -83,7 +80,7 @@ func TestChangeOfHostAfterAFailoverBesideTwoAddressesKeepsTheHostToleranceOfWrit
 	for _, id := range []topology.NodeID{7, 8, 9} {
 		f.moveNode(id, id, 10)
 	}
-	f.replaceMonitor(t)
+	f.replaceLeader()
 	f.stopNodes(4)
 	f.moveNode(4, 4, 0)
 	requireHostTolerantWrites(t, f.moveNode(10, 10, 10))
@@ -127,14 +124,14 @@ func TestChangeOfHostBesideSeveralHostsWithTwoAddressesKeepsTheHostToleranceOfWr
 		f.moveNode(id, id, 10)
 		f.moveNode(id+5, id+5, 11)
 	}
-	f.replaceMonitor(t)
+	f.replaceLeader()
 	f.moveNode(4, 4, 0)
-	f.replaceMonitor(t)
+	f.replaceLeader()
 	for _, id := range []topology.NodeID{10, 11} {
 		f.moveNode(id, id, 10)
 		f.moveNode(id+5, id+5, 11)
 	}
-	require.Equal(t, narrowHostProfile, getFittedProfile(f.editMap(f.monitor.finishNodeEdit), "c0"))
+	require.Equal(t, narrowHostProfile, getFittedProfile(f.getMap(), "c0"))
 }
 
 // newSharedAddressFixture has moved nodes 1 and 2 of a stopped host, and node 4 of another one, to host 10. Node 3 is late.
@@ -156,7 +153,7 @@ func TestStoppedNodeOfAnotherHostAtANewAddressKeepsTheHostToleranceOfWrites(t *t
 
 func TestLateNodeAtASharedAddressAfterAFailoverKeepsTheHostToleranceOfWrites(t *testing.T) {
 	f := newSharedAddressFixture(t)
-	f.replaceMonitor(t)
+	f.replaceLeader()
 	requireHostTolerantWrites(t, f.moveNode(3, 3, 10))
 }
 
@@ -213,11 +210,11 @@ func TestChangeOfHostDuringASwapOfAddressesAndAFailoverKeepsTheHostToleranceOfWr
 	f.stopNodes(1, 2, 3, 7, 8, 9)
 	f.moveNode(1, 1, 2)
 	f.moveNode(13, 13, 3)
-	f.replaceMonitor(t)
+	f.replaceLeader()
 	for _, id := range []topology.NodeID{7, 2, 8, 3, 9} {
 		f.moveNode(id, id, 2-int(id-1)/3)
 	}
-	requireHostTolerantWrites(t, f.editMap(f.monitor.finishNodeEdit))
+	requireHostTolerantWrites(t, f.getMap())
 }
 
 func TestSecondNewAddressWithANodeOfAnotherHostKeepsTheHostToleranceOfWrites(t *testing.T) {
@@ -229,5 +226,5 @@ func TestSecondNewAddressWithANodeOfAnotherHostKeepsTheHostToleranceOfWrites(t *
 	for _, id := range []topology.NodeID{3, 4, 1} {
 		f.moveNode(id, id, 11)
 	}
-	requireHostTolerantWrites(t, f.editMap(f.monitor.finishNodeEdit))
+	requireHostTolerantWrites(t, f.getMap())
 }

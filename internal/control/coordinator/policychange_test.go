@@ -37,7 +37,7 @@ func newWideWaveFixture(t *testing.T, labels cluster.NodeLabels) rootFixture {
 func TestRootRefusesIntentThatWasCheckedUnderAnEarlierPolicy(t *testing.T) {
 	f := newWideWaveFixture(t, cluster.NodeLabels{})
 	for _, intent := range []cluster.NodeIntent{{IsDraining: true}, {IsRemoved: true}} {
-		err := f.service.editMap(t.Context(), f.leader, func(editor mapEditor) error {
+		err := f.EditMap(t.Context(), func(editor mapEditor) error {
 			return setIntents(editor, IntentRequest{Next: map[topology.NodeID]cluster.NodeIntent{1: intent}})
 		})
 		require.ErrorContains(t, err, "would not survive the loss of a rack")
@@ -97,7 +97,7 @@ func TestNewCohortKeepsTheRackToleranceOfWrites(t *testing.T) {
 	narrow, wide := erasure.Profile{DataCount: 6, ParityCount: 3}, erasure.Profile{DataCount: 12, ParityCount: 3}
 	joining := cluster.NodeInfo{ID: 17, Name: "n17", Rack: "new", Cohort: "young", Roles: []config.Role{config.RoleStorage}}
 	arrivals := map[string]func(mapEditor) error{
-		"registration": func(editor mapEditor) error { return editor.claimName(editor.indexNameHolders(), joining) },
+		"registration": func(editor mapEditor) error { return editor.claimName(indexNameHolders(editor.Map), joining) },
 		"confirmation": func(editor mapEditor) error {
 			return confirmLabels(editor, map[topology.NodeID]cluster.NodeLabels{1: joining.GetLabels()})
 		},
@@ -170,7 +170,7 @@ func TestCohortThatReturnsFromADrainKeepsItsProfileAndRackTolerance(t *testing.T
 	arrivals := map[string]func(mapEditor) error{
 		"cancelled drain": setDraining(false, isYoung),
 		"registration": func(editor mapEditor) error {
-			return editor.claimName(editor.indexNameHolders(), cluster.NodeInfo{ID: 99, Name: "n99", Rack: "r0", Cohort: "young", Roles: roles})
+			return editor.claimName(indexNameHolders(editor.Map), cluster.NodeInfo{ID: 99, Name: "n99", Rack: "r0", Cohort: "young", Roles: roles})
 		},
 	}
 	for arrival, addNode := range arrivals {

@@ -12,15 +12,17 @@ import (
 
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/mapclient"
 	"restripe/internal/cluster/reconfig"
 	"restripe/internal/metadata"
 	"restripe/internal/placement"
 	"restripe/internal/rpc"
 	"restripe/internal/tablet"
+	"restripe/internal/tablet/leaderterm"
 )
 
 const (
-	// SetFailureDomain applies cluster.Map.PlanFailureDomain.
+	// SetFailureDomain applies reconfig.PlanFailureDomain.
 	SetFailureDomain tablet.Method[placement.Domain, metadata.Empty] = "coordinator.SetFailureDomain"
 	// ListPendingProtectionNodes returns the nodes that are not known to store the current cluster.ProtectionRecord.
 	// It omits those that are lost or replaced.
@@ -33,6 +35,9 @@ const (
 )
 
 const (
+	levelCheckInterval = 500 * time.Millisecond
+	// protectionRetryInterval separates two calls for one node.
+	protectionRetryInterval = 500 * time.Millisecond
 	protectionCheckInterval = 100 * time.Millisecond
 	// protectionTimeout ends the wait for one node. A write to a slow disk continues, and the next call confirms it.
 	protectionTimeout = 5 * time.Second
@@ -92,13 +97,39 @@ func newProtectionReceipt(clusterMap *cluster.Map, id topology.NodeID) protectio
 // protectionPublisher sends each node its cluster.ProtectionRecord: once in a term, and after each change or restart.
 // It waits for no call, so a stalled node or delegate delays no revocation for other nodes.
 type protectionPublisher struct {
-	service *Service
+	root    rootTerm
+	monitor *monitor
 	// publishedMapVersion is that of the latest map in which every node that is up has its record.
 	publishedMapVersion uint64
 	// receipts maps a topology.NodeID to its latest protectionReceipt.
 	receipts sync.Map
 	// attempts has the latest one of each pending node that is up.
 	attempts map[topology.NodeID]protectionAttempt
+}
+
+// newProtectionPublisher returns the publisher of root's term.
+func newProtectionPublisher(root rootTerm, monitor *monitor) *protectionPublisher {
+	return &protectionPublisher{root: root, monitor: monitor}
+}
+
+// registerProtectionHandlers makes host serve the package's methods of the root tablet.
+func registerProtectionHandlers(host *tablet.Host, store *mapStore, lookup leaderterm.Lookup[protectionPublisher]) {
+	handleMapUpdate(store, host, SetFailureDomain, setFailureDomain)
+	registerUpgradeHandlers(host, store)
+	leaderterm.Handle(lookup, host, ListPendingProtectionNodes, (*protectionPublisher).listPendingProtectionNodes)
+}
+
+// registerProtectionDelegate makes server relay records to the nodes.
+func registerProtectionDelegate(server *rpc.Server, client *mapclient.Client) {
+	handleAsDelegate(server, client, relayProtectionMethod, relayProtection)
+}
+
+// ListTasks returns the periodic work of the publisher, which does not need the cluster time.
+func (publisher *protectionPublisher) ListTasks() []Task {
+	return []Task{
+		{Description: "store the failure domain on the nodes", Interval: protectionCheckInterval, Run: publisher.publishProtection},
+		{Description: "activate the format level", Interval: levelCheckInterval, Run: publisher.activateLevel},
+	}
 }
 
 // protectionAttempt is obsolete once the node's receipt or delegate would be another.
@@ -151,7 +182,7 @@ func (publisher *protectionPublisher) publishRecords(
 		case result != nil:
 			failure = cmp.Or(failure, result.err)
 		}
-		if isCurrent && attempt.delegate == delegate && (result == nil || time.Since(result.endedAt) < probeInterval) {
+		if isCurrent && attempt.delegate == delegate && (result == nil || time.Since(result.endedAt) < protectionRetryInterval) {
 			publisher.attempts[node.ID] = attempt
 		} else {
 			groups[delegate] = append(groups[delegate], node)
@@ -177,8 +208,7 @@ func (publisher *protectionPublisher) startCall(
 	go func() {
 		ctx, cancel := context.WithTimeout(ctx, 2*protectionTimeout)
 		defer cancel()
-		service := publisher.service
-		storedIDs, err := callDelegate(ctx, service, delegate, relayProtectionMethod, service.relayProtection, update)
+		storedIDs, err := callDelegate(ctx, publisher.root.Client, delegate, relayProtectionMethod, relayProtection, update)
 		if err == nil && len(storedIDs) < len(nodes) {
 			err = fmt.Errorf("%d of %d nodes have stored the record", len(storedIDs), len(nodes))
 		}
@@ -187,7 +217,7 @@ func (publisher *protectionPublisher) startCall(
 }
 
 // relayProtection calls all nodes at once, as their probes do.
-func (service *Service) relayProtection(ctx context.Context, update protectionUpdate) ([]topology.NodeID, error) {
+func relayProtection(ctx context.Context, client *mapclient.Client, update protectionUpdate) ([]topology.NodeID, error) {
 	ctx, cancel := context.WithTimeout(ctx, protectionTimeout)
 	defer cancel()
 	storedIDs := make([]topology.NodeID, len(update.Nodes))
@@ -196,8 +226,8 @@ func (service *Service) relayProtection(ctx context.Context, update protectionUp
 		calls.Go(func() {
 			record := update.Record
 			record.Labels = node.Labels
-			err := service.cluster.RPC.Health.RunWhileReachable(ctx, node.Peer, func(ctx context.Context) error {
-				_, err := StoreProtection.Call(ctx, service.cluster.RPC, node.Peer, record)
+			err := client.RPC.Health.RunWhileReachable(ctx, node.Peer, func(ctx context.Context) error {
+				_, err := StoreProtection.Call(ctx, client.RPC, node.Peer, record)
 				return err
 			})
 			if err == nil {
@@ -209,14 +239,14 @@ func (service *Service) relayProtection(ctx context.Context, update protectionUp
 	return slices.DeleteFunc(storedIDs, func(id topology.NodeID) bool { return id == 0 }), nil
 }
 
-func (c *coordinator) publishProtection(ctx context.Context, clusterMap *cluster.Map) error {
-	return c.protection.publishRecords(ctx, clusterMap, c.listDelegates(clusterMap))
+func (publisher *protectionPublisher) publishProtection(ctx context.Context, clusterMap *cluster.Map) error {
+	return publisher.publishRecords(ctx, clusterMap, publisher.monitor.listDelegates(clusterMap))
 }
 
-func (c *coordinator) listPendingProtectionNodes(ctx context.Context, _ metadata.Empty) ([]topology.NodeID, error) {
-	clusterMap, err := c.viewMap(ctx, c.leader)
+func (publisher *protectionPublisher) listPendingProtectionNodes(ctx context.Context, _ metadata.Empty) ([]topology.NodeID, error) {
+	clusterMap, err := publisher.root.ViewMap(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return cluster.ListNodeIDs(c.protection.listPendingNodes(clusterMap)), nil
+	return cluster.ListNodeIDs(publisher.listPendingNodes(clusterMap)), nil
 }

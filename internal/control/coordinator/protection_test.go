@@ -22,8 +22,8 @@ func TestProtectionRecordWaitsForNoStalledCall(t *testing.T) {
 		return rpctest.StartEndpoint(t, credentials, topology.Peer{ID: id})
 	}
 	stalled, working, node := startEndpoint(1), startEndpoint(2), startEndpoint(3)
-	service := NewService(mapclient.New(working.Client, nil))
-	relayProtectionMethod.Handle(working.Server, service.relayProtection)
+	client := mapclient.New(working.Client, nil)
+	registerProtectionDelegate(working.Server, client)
 	var runningCount, storedChangeCount atomic.Int64
 	relayProtectionMethod.Handle(stalled.Server, func(ctx context.Context, _ protectionUpdate) ([]topology.NodeID, error) {
 		runningCount.Add(1)
@@ -35,7 +35,7 @@ func TestProtectionRecordWaitsForNoStalledCall(t *testing.T) {
 		storedChangeCount.Store(int64(record.Version.ChangeCount))
 		return metadata.Empty{}, nil
 	})
-	publisher := &protectionPublisher{service: service}
+	publisher := newProtectionPublisher(rootTerm{Client: client}, nil)
 	publishUntil := func(changeCount uint64, delegate *rpctest.Endpoint, isSatisfied func(*cluster.Map) bool) {
 		t.Helper()
 		info := cluster.NodeInfo{ID: node.Peer.ID, Address: node.Peer.Address}

@@ -10,7 +10,6 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/control/reporting"
-	"restripe/internal/metadata"
 	"restripe/internal/tablet/table"
 )
 
@@ -20,16 +19,12 @@ const (
 	purgeIntervalPerNode = 25 * time.Millisecond
 )
 
-const (
-	// purgeTable's single record is rewritten whenever a node leaves the map.
-	purgeTable table.Table[metadata.Empty] = 'Y'
-	// replacedTable holds, by node ID, the record with which a replaced node left the map. Unlike a removed node, that
-	// one may return. The table is not part of the map.
-	replacedTable table.Table[cluster.Node] = 'Z'
-)
+// replacedTable holds, by node ID, the record with which a replaced node left the map. Unlike a removed node, that
+// one may return. The table is not part of the map.
+const replacedTable table.Table[cluster.Node] = 'Z'
 
 // purgeReplacedNodes takes the replaced and removed nodes that no volume or tablet names out of the map.
-func (c *coordinator) purgeReplacedNodes(ctx context.Context, clusterMap *cluster.Map) error {
+func (r *registrar) purgeReplacedNodes(ctx context.Context, clusterMap *cluster.Map) error {
 	replicaCounts := clusterMap.CountReplicas()
 	nodes := clusterMap.ListNodes(func(node cluster.Node) bool {
 		return node.State == cluster.NodeReplaced && replicaCounts[uint64(node.ID)] == 0
@@ -38,21 +33,16 @@ func (c *coordinator) purgeReplacedNodes(ctx context.Context, clusterMap *cluste
 		return nil
 	}
 	// A node's failure and the duration of its repair can be recorded only while it is in the map.
-	err := c.updateCohortRecords(ctx, func(record *cohortRecord) bool {
-		nodes = slices.DeleteFunc(nodes, func(node cluster.Node) bool {
-			entry, exists := record.Outages[node.ID]
-			return exists && !entry.IsRepaired
-		})
-		return false
-	})
+	isUnrepaired, err := r.repairs.ListUnrepairedNodes(ctx)
+	nodes = slices.DeleteFunc(nodes, func(node cluster.Node) bool { return isUnrepaired[node.ID] })
 	if err != nil || len(nodes) == 0 {
 		return err
 	}
-	usage, err := reporting.CollectNodeUsage(ctx, c.cluster, clusterMap)
+	usage, err := reporting.CollectNodeUsage(ctx, r.root.Client, clusterMap)
 	if nodes = slices.DeleteFunc(nodes, func(node cluster.Node) bool { return usage.Nodes[node.ID].ShardCount > 0 }); err != nil || len(nodes) == 0 {
 		return errors.Join(err, clock.Sleep(ctx, time.Duration(len(clusterMap.Nodes))*purgeIntervalPerNode))
 	}
-	return c.editMap(ctx, c.leader, func(editor mapEditor) error {
+	return r.root.EditMap(ctx, func(editor mapEditor) error {
 		editor.purgeNodes(nodes)
 		return nil
 	})
@@ -69,11 +59,9 @@ func (editor mapEditor) purgeNodes(checked []cluster.Node) {
 		if !node.Intent.IsRemoved {
 			replacedTable.Put(editor.transaction, key, node)
 		}
-		nodeTable.Delete(editor.transaction, key)
-		sweepTable.Delete(editor.transaction, key)
+		editor.deleteNode(node.ID)
+		deleteSweepRecord(editor.transaction, node.ID)
 	}
-	purgeTable.Put(editor.transaction, nil, metadata.Empty{})
-	versionTable.Put(editor.transaction, nil, metadata.Empty{})
 }
 
 // findNode returns the record of the node id from the map, or else from replacedTable.

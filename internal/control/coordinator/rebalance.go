@@ -3,6 +3,7 @@ package coordinator
 import (
 	"cmp"
 	"context"
+	"sync/atomic"
 	"time"
 
 	"restripe/internal/base/clock"
@@ -18,6 +19,9 @@ const (
 	minMoveLimit = 16
 	// rebalanceIdleFactor is the pause after a pass, in multiples of its duration.
 	rebalanceIdleFactor = 2
+	// maxIdlePassDuration is the longest duration of a pass that counts for that pause.
+	maxIdlePassDuration    = 2 * time.Second
+	rebalanceCheckInterval = 500 * time.Millisecond
 )
 
 // SetRebalance starts a rebalance, or stops it and discards the copies in progress.
@@ -36,8 +40,14 @@ type RebalanceProgress struct {
 	ObservedAt time.Time
 }
 
-func (c *coordinator) getRebalanceProgress(context.Context, metadata.Empty) (RebalanceProgress, error) {
-	return *cmp.Or(c.rebalanceProgress.Load(), &RebalanceProgress{}), nil
+// rebalancer advances the rebalance during one term.
+type rebalancer struct {
+	root     rootTerm
+	progress atomic.Pointer[RebalanceProgress]
+}
+
+func (r *rebalancer) getRebalanceProgress(context.Context, metadata.Empty) (RebalanceProgress, error) {
+	return *cmp.Or(r.progress.Load(), &RebalanceProgress{}), nil
 }
 
 // RebalanceRequest replaces any rebalance that is running.
@@ -58,29 +68,29 @@ func setRebalance(editor mapEditor, request RebalanceRequest) error {
 
 // advanceRebalance begins further moves, and ends the rebalance once none is in progress and none would help. Each
 // pass starts from the volume records, so it needs no state of its own.
-func (c *coordinator) advanceRebalance(ctx context.Context, clusterMap *cluster.Map) error {
+func (r *rebalancer) advanceRebalance(ctx context.Context, clusterMap *cluster.Map) error {
 	rebalance, startedAt := clusterMap.Rebalance, time.Now()
 	if !rebalance.IsRunning() {
 		return nil
 	}
-	defer func() { _ = clock.Sleep(ctx, rebalanceIdleFactor*min(time.Since(startedAt), probeTimeout)) }()
-	usage, err := reporting.CollectNodeUsage(ctx, c.cluster, clusterMap)
+	defer func() { _ = clock.Sleep(ctx, rebalanceIdleFactor*min(time.Since(startedAt), maxIdlePassDuration)) }()
+	usage, err := reporting.CollectNodeUsage(ctx, r.root.Client, clusterMap)
 	if err != nil {
 		return err
 	}
 	backlog := usage.Moves
 	if maxBeginCount := max(minMoveLimit, len(clusterMap.Nodes)) - backlog.VolumeCount; maxBeginCount > 0 {
-		plan, err := converter.RunRebalancePass(ctx, c.cluster, clusterMap, rebalance.Cohorts, usage, maxBeginCount)
+		plan, err := converter.RunRebalancePass(ctx, r.root.Client, clusterMap, rebalance.Cohorts, usage, maxBeginCount)
 		if err != nil {
 			return err
 		}
 		backlog.AddBacklog(plan.Planned)
 	}
-	c.rebalanceProgress.Store(&RebalanceProgress{rebalance.StartedAt, backlog, c.leader.GetClock().GetTime()})
+	r.progress.Store(&RebalanceProgress{rebalance.StartedAt, backlog, r.root.GetTime()})
 	if backlog.VolumeCount > 0 || len(clusterMap.ListAwaitedNodes()) > 0 {
 		return nil
 	}
-	return c.editMap(ctx, c.leader, func(editor mapEditor) error {
+	return r.root.EditMap(ctx, func(editor mapEditor) error {
 		if next := editor.Config; next.Rebalance.StartedAt.Equal(rebalance.StartedAt) {
 			next.Rebalance = cluster.Rebalance{}
 			editor.putConfig(next)

@@ -1,16 +1,12 @@
 package coordinator
 
 import (
-	"context"
-	"fmt"
+	"iter"
 	"log/slog"
-	"maps"
-	"slices"
-
-	"github.com/dustin/go-humanize/english"
 
 	"restripe/internal/cluster"
 	"restripe/internal/control/fencing"
+	"restripe/internal/metadata"
 	"restripe/internal/storage"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/table"
@@ -30,26 +26,6 @@ func reportRegression(editor mapEditor, claim fencing.LineageClaim) error {
 	head.MovedBytes = claim.Lineage.MovedBytes
 	acceptedLineageTable.Put(editor.transaction, key, head)
 	editor.quarantineShardFiles(claim.Tablet)
-	return nil
-}
-
-// detectRootRegression requires m.mutex. It belongs in every transaction that records a node as up, so that no volume is
-// audited on the news of a witness's return. The transaction is linearized after the replies, so its count is not stale.
-func (m *monitor) detectRootRegression(editor mapEditor) error {
-	lineage, err := m.readRootLineage(editor.transaction)
-	if err != nil {
-		return err
-	}
-	storedBytes := lineage.MovedBytes
-	for id, seen := range m.observations {
-		if _, isListed := editor.Nodes[id]; isListed && seen.reply != nil && lineage.HasLostMoves(seen.reply.LineageHead) {
-			lineage.MovedBytes = seen.reply.LineageHead.MovedBytes
-		}
-	}
-	if lineage.MovedBytes > storedBytes {
-		movedBytesTable.Put(editor.transaction, nil, lineage.MovedBytes)
-		editor.quarantineShardFiles(m.leader.GetID())
-	}
 	return nil
 }
 
@@ -79,22 +55,6 @@ func isRefusedByMajority(lineage storage.Lineage, heads map[string]storage.Linea
 	return refusalCount > acceptanceCount
 }
 
-// addLineageRefusals reports the nodes that are up and know a token which the root lacks. Their files need no quarantine, because
-// they refuse every call that this root has confirmed. The lineage is read after the replies, so it is not stale.
-func (m *monitor) addLineageRefusals(ctx context.Context, clusterMap *cluster.Map, report *Report) error {
-	heads := m.listLineageHeads(clusterMap)
-	lineage, err := tablet.View(ctx, m.leader, m.readRootLineage)
-	if err != nil {
-		return err
-	}
-	maps.DeleteFunc(heads, func(_ string, head storage.Lineage) bool { return lineage.Extends(head) })
-	if len(heads) > 0 {
-		report.TabletFailures[m.leader.GetID()] = fmt.Sprintf("the root lacks a change of its members, and is refused by %s, such as %s",
-			english.Plural(len(heads), "storage node", ""), slices.Min(slices.Collect(maps.Keys(heads))))
-	}
-	return nil
-}
-
 func (editor mapEditor) quarantineShardFiles(regressed tablet.ID) {
 	if editor.Restore.HasLostMoves {
 		return
@@ -103,4 +63,25 @@ func (editor mapEditor) quarantineShardFiles(regressed tablet.ID) {
 	next := editor.Config
 	next.Restore.HasQuarantine, next.Restore.HasLostMoves = true, true
 	editor.putConfig(next)
+}
+
+// detectRootRegression compares the root with the heads that nodes have reported. It belongs in every transaction that
+// records a node as up, so that no volume is audited on the news of a witness's return. The transaction is linearized
+// after the replies, so its count is not stale.
+func (ledger *lineageLedger) detectRootRegression(editor mapEditor, heads iter.Seq[storage.Lineage]) error {
+	lineage, err := ledger.readRootLineage(editor.transaction)
+	if err != nil {
+		return err
+	}
+	storedBytes := lineage.MovedBytes
+	for head := range heads {
+		if lineage.HasLostMoves(head) {
+			lineage.MovedBytes = head.MovedBytes
+		}
+	}
+	if lineage.MovedBytes > storedBytes {
+		movedBytesTable.Put(editor.transaction, nil, lineage.MovedBytes)
+		editor.quarantineShardFiles(metadata.RootTablet)
+	}
+	return nil
 }

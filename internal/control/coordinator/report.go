@@ -4,20 +4,24 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"time"
+
+	"github.com/dustin/go-humanize/english"
 
 	"golang.org/x/sync/errgroup"
 
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
-	"restripe/internal/cluster/reconfig"
-	"restripe/internal/config"
 	"restripe/internal/control/replicaset"
 	"restripe/internal/control/reporting"
-	"restripe/internal/metadata/volumemeta"
+	"restripe/internal/storage"
 	"restripe/internal/tablet"
+	"restripe/internal/tablet/leaderterm"
 )
 
 const (
@@ -34,6 +38,7 @@ const (
 	exactStatusTimeout = 10 * time.Second
 	// totalsCheckInterval bounds the age of the last known totals while nobody asks for the status.
 	totalsCheckInterval = 10 * time.Second
+	totalsTimeout       = 30 * time.Second
 )
 
 // Methods of the root tablet that describe the cluster. Their request is the maxAge of monitor.runNodeCheck.
@@ -86,23 +91,51 @@ type Report struct {
 // StaleTablet is an object tablet whose current figures are unknown.
 type StaleTablet struct {
 	ID tablet.ID
-	// HasAnswered means that its leader has answered, with controller.TabletReport.IsOutdated.
+	// HasAnswered means that its leader has answered, with reporting.TabletReport.IsOutdated.
 	HasAnswered bool
 	// Age is that of its figures in Report.Totals. IsMissing means that none are known.
 	Age       time.Duration
 	IsMissing bool
 }
 
-func (c *coordinator) getReport(ctx context.Context, maxAge time.Duration) (Report, error) {
-	return c.getExactReport(ctx, maxAge, false)
+// reporter describes the cluster during one term.
+type reporter struct {
+	root    rootTerm
+	monitor *monitor
+	sweeper *sweepScheduler
+	ledger  *lineageLedger
+	totals  *totalsCache
 }
 
-func (c *coordinator) getStatusReport(ctx context.Context, maxAge time.Duration) (Report, error) {
-	deadline := time.Now().Add(boundedReportTimeout)
-	if !needsBoundedReport(c.cluster.GetMap()) {
-		return c.getExactReport(ctx, maxAge, true)
+// newReporter returns the reporter of root's term.
+func newReporter(root rootTerm, monitor *monitor, sweeps *sweepScheduler, ledger *lineageLedger) *reporter {
+	return &reporter{root: root, monitor: monitor, sweeper: sweeps, ledger: ledger, totals: newTotalsCache(root.Leader)}
+}
+
+// registerReportHandlers makes host serve GetReport and GetStatusReport.
+func registerReportHandlers(host *tablet.Host, lookup leaderterm.Lookup[reporter]) {
+	leaderterm.Handle(lookup, host, GetReport, (*reporter).getReport)
+	leaderterm.Handle(lookup, host, GetStatusReport, (*reporter).getStatusReport)
+}
+
+// ListTasks returns the periodic work of the reporter.
+func (r *reporter) ListTasks() []Task {
+	return []Task{
+		{Description: "collect the tablets' totals", Interval: totalsCheckInterval, Run: r.collectTotals},
+		{Description: "store the tablets' totals", Interval: totalsStoreInterval, Run: r.totals.storeTotals},
 	}
-	return c.getBoundedReport(ctx, deadline, maxAge)
+}
+
+func (r *reporter) getReport(ctx context.Context, maxAge time.Duration) (Report, error) {
+	return r.getExactReport(ctx, maxAge, false)
+}
+
+func (r *reporter) getStatusReport(ctx context.Context, maxAge time.Duration) (Report, error) {
+	deadline := time.Now().Add(boundedReportTimeout)
+	if !needsBoundedReport(r.root.Client.GetMap()) {
+		return r.getExactReport(ctx, maxAge, true)
+	}
+	return r.getBoundedReport(ctx, deadline, maxAge)
 }
 
 // needsBoundedReport is true if the slowest node or leader is likely to delay an exact report.
@@ -112,8 +145,8 @@ func needsBoundedReport(clusterMap *cluster.Map) bool {
 
 // getExactReport records the verdicts of a fresh round, and then has each tablet refresh its index under the resulting map.
 // With mayOmitTablets, an unavailable or late tablet is no error.
-func (c *coordinator) getExactReport(ctx context.Context, maxAge time.Duration, mayOmitTablets bool) (Report, error) {
-	check, err := c.runNodeCheck(ctx, maxAge)
+func (r *reporter) getExactReport(ctx context.Context, maxAge time.Duration, mayOmitTablets bool) (Report, error) {
+	check, err := r.monitor.runNodeCheck(ctx, maxAge)
 	if err != nil {
 		return Report{}, err
 	}
@@ -124,18 +157,18 @@ func (c *coordinator) getExactReport(ctx context.Context, maxAge time.Duration, 
 		tabletCtx, cancel = context.WithTimeout(ctx, exactStatusTimeout)
 		defer cancel()
 	}
-	report, err := c.collectTabletReports(tabletCtx, clusterMap, collectionMode{mayOmitTablets: mayOmitTablets})
+	report, err := r.collectTabletReports(tabletCtx, clusterMap, collectionMode{mayOmitTablets: mayOmitTablets})
 	report.SilentNodes, report.RestartedNodes = check.silent, check.restarted
-	c.confirmCurrentMembers(ctx, clusterMap, report, check.since)
-	return report, cmp.Or(err, c.addLineageRefusals(ctx, clusterMap, &report))
+	r.monitor.confirmCurrentMembers(ctx, clusterMap, report.Memberships, report.SilentNodes, check.since)
+	return report, cmp.Or(err, r.addLineageRefusals(ctx, clusterMap, &report))
 }
 
 // getBoundedReport probes the nodes while it collects the published summaries, and omits the tablets that have not
 // answered by deadline. It records no verdict, so it lists each node that contradicts the map.
-func (c *coordinator) getBoundedReport(ctx context.Context, deadline time.Time, maxAge time.Duration) (Report, error) {
+func (r *reporter) getBoundedReport(ctx context.Context, deadline time.Time, maxAge time.Duration) (Report, error) {
 	// The periodic rounds spare a caller that polls nearly all probes.
 	since := time.Now().Add(-min(maxAge, probeTimeout))
-	clusterMap, err := c.viewMap(ctx, c.leader)
+	clusterMap, err := r.root.ViewMap(ctx)
 	if err != nil {
 		return Report{}, err
 	}
@@ -144,21 +177,21 @@ func (c *coordinator) getBoundedReport(ctx context.Context, deadline time.Time, 
 	nodes := clusterMap.ListNodes(func(node cluster.Node) bool { return node.State == cluster.NodeUp })
 	var probes sync.WaitGroup
 	probes.Go(func() {
-		c.probeNodes(boundedCtx, clusterMap, c.listUnansweredNodes(nodes, since), roundTimeout)
-		c.probeThroughSecondaries(boundedCtx, clusterMap, c.listUnansweredNodes(nodes, since))
+		r.monitor.probeNodes(boundedCtx, clusterMap, r.monitor.listUnansweredNodes(nodes, since), roundTimeout)
+		r.monitor.probeThroughSecondaries(boundedCtx, clusterMap, r.monitor.listUnansweredNodes(nodes, since))
 	})
-	report, err := c.collectTabletReports(boundedCtx, clusterMap, publishedCollection)
+	report, err := r.collectTabletReports(boundedCtx, clusterMap, publishedCollection)
 	probes.Wait()
-	report.SilentNodes, report.RestartedNodes = c.listUnconfirmedNodes(nodes, since)
-	c.confirmCurrentMembers(boundedCtx, clusterMap, report, since)
-	return report, cmp.Or(err, ctx.Err(), c.addLineageRefusals(ctx, clusterMap, &report))
+	report.SilentNodes, report.RestartedNodes = r.monitor.listUnconfirmedNodes(nodes, since)
+	r.monitor.confirmCurrentMembers(boundedCtx, clusterMap, report.Memberships, report.SilentNodes, since)
+	return report, cmp.Or(err, ctx.Err(), r.addLineageRefusals(ctx, clusterMap, &report))
 }
 
 // collectTotals refreshes the last known totals.
-func (c *coordinator) collectTotals(ctx context.Context, clusterMap *cluster.Map) error {
-	ctx, cancel := context.WithTimeout(ctx, probeLifetime)
+func (r *reporter) collectTotals(ctx context.Context, clusterMap *cluster.Map) error {
+	ctx, cancel := context.WithTimeout(ctx, totalsTimeout)
 	defer cancel()
-	_, err := c.collectTabletReports(ctx, clusterMap, publishedCollection)
+	_, err := r.collectTabletReports(ctx, clusterMap, publishedCollection)
 	return err
 }
 
@@ -208,11 +241,11 @@ func (mode collectionMode) filterError(ctx context.Context, err error) error {
 var publishedCollection = collectionMode{usesPublishedSummaries: true, mayOmitTablets: true}
 
 // collectTabletReports returns a Report without silent and restarted nodes.
-func (c *coordinator) collectTabletReports(
+func (r *reporter) collectTabletReports(
 	ctx context.Context, clusterMap *cluster.Map, mode collectionMode,
 ) (Report, error) {
 	report := Report{MapVersion: clusterMap.Version, TabletFailures: map[tablet.ID]string{}}
-	root, err := replicaset.NewMembership(c.leader)
+	root, err := replicaset.NewMembership(r.root.Leader)
 	if err != nil {
 		return report, err
 	}
@@ -222,14 +255,14 @@ func (c *coordinator) collectTabletReports(
 		MapVersion: clusterMap.Version, UsesPublishedSummary: mode.usesPublishedSummaries, MaxPassWait: maxPassWait,
 	}
 	// The router finds the members of a new tablet in the cached map.
-	_, syncErr := c.cluster.SyncMapToVersion(ctx, clusterMap.Version)
+	_, syncErr := r.root.Client.SyncMapToVersion(ctx, clusterMap.Version)
 	var calls errgroup.Group
 	calls.SetLimit(reportConcurrency)
 	for index, id := range ids {
 		calls.Go(func() error {
 			failures[index] = syncErr
 			if syncErr == nil {
-				tabletReports[index], failures[index] = c.fetchTabletReport(ctx, id, request)
+				tabletReports[index], failures[index] = r.fetchTabletReport(ctx, id, request)
 			}
 			return mode.filterError(ctx, failures[index])
 		})
@@ -254,76 +287,38 @@ func (c *coordinator) collectTabletReports(
 			report.Totals.addTotals(newTotals(tabletReport))
 			continue
 		}
-		if err := c.addStaleTablet(&report, StaleTablet{ID: ids[index], HasAnswered: failure == nil}); err != nil {
+		if err := r.addStaleTablet(&report, StaleTablet{ID: ids[index], HasAnswered: failure == nil}); err != nil {
 			return report, err
 		}
 	}
 	report.Summary = reporting.SumReports(currentReports)
-	report.SweepFailures, report.ClockSkews = c.sweeper.listFailures(clusterMap), c.listClockSkews(clusterMap)
-	report.CertificateFailures, report.Disks = c.listCertificateFailures(clusterMap), c.listDiskReports(clusterMap)
-	report.MasterKeyFailures = c.listMasterKeyFailures(clusterMap)
+	report.SweepFailures, report.ClockSkews = r.sweeper.listFailures(clusterMap), r.monitor.listClockSkews(clusterMap)
+	report.CertificateFailures, report.Disks = r.monitor.listCertificateFailures(clusterMap), r.monitor.listDiskReports(clusterMap)
+	report.MasterKeyFailures = r.monitor.listMasterKeyFailures(clusterMap)
 	return report, nil
 }
 
 // fetchTabletReport records the totals of each answer at once, because another tablet may delay its caller.
-func (c *coordinator) fetchTabletReport(
+func (r *reporter) fetchTabletReport(
 	ctx context.Context, id tablet.ID, request reporting.TabletReportRequest,
 ) (reporting.TabletReport, error) {
-	report, err := reporting.GetTabletReport.Call(ctx, c.cluster.Router, id, request)
-	if err == nil && !report.IsSummaryMissing && c.leader.GetClock().HasTime() {
-		observedAt := c.leader.GetClock().GetTime().Add(-report.SummaryAge)
-		c.totals.recordTotals(id, observedTotals{newTotals(report), observedAt})
+	report, err := reporting.GetTabletReport.Call(ctx, r.root.Client.Router, id, request)
+	if err == nil && !report.IsSummaryMissing && r.root.Leader.GetClock().HasTime() {
+		observedAt := r.root.GetTime().Add(-report.SummaryAge)
+		r.totals.recordTotals(id, observedTotals{newTotals(report), observedAt})
 	}
 	return report, err
 }
 
-func (c *coordinator) addStaleTablet(report *Report, stale StaleTablet) error {
-	last, exists, err := c.totals.getLastTotals(stale.ID)
+func (r *reporter) addStaleTablet(report *Report, stale StaleTablet) error {
+	last, exists, err := r.totals.getLastTotals(stale.ID)
 	stale.IsMissing = !exists
 	if exists {
-		stale.Age = max(0, c.leader.GetClock().GetTime().Sub(last.ObservedAt))
+		stale.Age = max(0, r.root.GetTime().Sub(last.ObservedAt))
 		report.Totals.addTotals(last.Totals)
 	}
 	report.StaleTablets = append(report.StaleTablets, stale)
 	return err
-}
-
-func (c *coordinator) previewWave(ctx context.Context, request cluster.WaveRequest) (WaveProgress, error) {
-	clusterMap, err := c.cluster.SyncMap(ctx)
-	if err != nil {
-		return WaveProgress{}, err
-	}
-	now, err := c.leader.GetClock().WaitForTime(ctx)
-	if err != nil {
-		return WaveProgress{}, err
-	}
-	preview, err := reconfig.PlanWave(clusterMap, request, now)
-	if err != nil {
-		return WaveProgress{}, err
-	}
-	// A closed window would conceal the moves and obstacles of the wave.
-	preview.IsWindowClosed = false
-	summary, err := reporting.CollectSummaries(ctx, c.cluster, clusterMap, &preview)
-	return WaveProgress{
-		Window: preview.Settings.ConversionWindow, Wave: preview.Wave, Remaining: summary.Remaining, Backlog: summary.Conversion, ForcedMoveBytes: summary.ForcedMoveBytes,
-		Measured:        ClassTraffic{Scrub: volumemeta.Traffic{DiskReadBytes: summary.ForcedScrubBytes}},
-		Shortfalls:      summary.SpaceDemands.ListShortfalls(c.probeFreeSpace(ctx, clusterMap)),
-		MinDuration:     summary.LinkDemands.ComputeMinWaveDuration(clusterMap, summary.Remaining.Minimum.NetworkBytes),
-		PlannedDuration: summary.LinkDemands.EstimateWave(clusterMap, summary.Remaining.Minimum.NetworkBytes),
-	}, err
-}
-
-// probeFreeSpace describes the storage nodes that are not gone. The map lags and omits small changes of free space, so
-// it serves only for the nodes that do not answer.
-func (c *coordinator) probeFreeSpace(ctx context.Context, clusterMap *cluster.Map) (infos []cluster.NodeInfo) {
-	replies := c.collectRecentCounters(ctx, clusterMap)
-	for _, node := range clusterMap.ListNodes(func(node cluster.Node) bool { return node.HasRole(config.RoleStorage) && !node.State.NeedsRebuild() }) {
-		if reply, hasReplied := replies[node.ID]; hasReplied {
-			node.NodeInfo = reply.Info
-		}
-		infos = append(infos, node.NodeInfo)
-	}
-	return infos
 }
 
 func (m *monitor) listCertificateFailures(clusterMap *cluster.Map) map[topology.NodeID]string {
@@ -346,4 +341,20 @@ func (m *monitor) listProbeFailures(
 		}
 	}
 	return failures
+}
+
+// addLineageRefusals reports the nodes that are up and know a token which the root lacks. Their files need no quarantine, because
+// they refuse every call that this root has confirmed. The lineage is read after the replies, so it is not stale.
+func (r *reporter) addLineageRefusals(ctx context.Context, clusterMap *cluster.Map, report *Report) error {
+	heads := r.monitor.listLineageHeads(clusterMap)
+	lineage, err := tablet.View(ctx, r.root.Leader, r.ledger.readRootLineage)
+	if err != nil {
+		return err
+	}
+	maps.DeleteFunc(heads, func(_ string, head storage.Lineage) bool { return lineage.Extends(head) })
+	if len(heads) > 0 {
+		report.TabletFailures[r.root.Leader.GetID()] = fmt.Sprintf("the root lacks a change of its members, and is refused by %s, such as %s",
+			english.Plural(len(heads), "storage node", ""), slices.Min(slices.Collect(maps.Keys(heads))))
+	}
+	return nil
 }

@@ -38,7 +38,7 @@ func restoreEarlierMap(t *testing.T, backup, latest *cluster.Map, changeInfo fun
 	leader := tablettest.StartLeader(t)
 	_, err := finishRestore(t.Context(), leader, tablet.RequestID{}, request)
 	require.NoError(t, err)
-	restored, err := NewService(nil).viewMap(t.Context(), leader)
+	restored, err := newMapStore().viewMap(t.Context(), leader)
 	require.NoError(t, err)
 	return restored
 }
@@ -156,7 +156,7 @@ func TestRestoreNarrowsACohortThatJoinedAfterTheBackup(t *testing.T) {
 		leader := tablettest.StartLeader(t)
 		_, err := finishRestore(t.Context(), leader, tablet.RequestID{}, request)
 		require.NoError(t, err)
-		restored, err := NewService(nil).viewMap(t.Context(), leader)
+		restored, err := newMapStore().viewMap(t.Context(), leader)
 		require.NoError(t, err)
 		require.Equal(t, expected, getFittedProfile(restored, "young"), "%d racks", rackCount)
 		require.Equal(t, cluster.Policy{Profile: narrow}, restored.GetPolicy("old"))

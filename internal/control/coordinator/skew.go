@@ -17,7 +17,7 @@ func (m *monitor) listClockSkews(clusterMap *cluster.Map) map[topology.NodeID]ti
 		if seen.reply.UnixMilliseconds == 0 {
 			continue
 		}
-		skew := m.leader.GetClock().GetSkew(clock.Reading{
+		skew := m.root.Leader.GetClock().GetSkew(clock.Reading{
 			WallTime: time.UnixMilli(seen.reply.UnixMilliseconds), SentAt: seen.answeredAt, ReceivedAt: seen.answeredAt.Add(seen.answerDuration),
 		})
 		if skew.Abs() > clock.MaxSkew {

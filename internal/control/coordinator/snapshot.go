@@ -3,14 +3,31 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"sync"
 
 	"restripe/internal/base/codec"
 	"restripe/internal/base/release"
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/mapclient"
 	"restripe/internal/metadata"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/table"
 )
+
+// mapStore reads and changes the map in the root tablet. It caches the latest map that it has decoded.
+type mapStore struct {
+	mutex  sync.Mutex
+	cached *snapshot
+}
+
+// newMapStore returns a store with an empty cache.
+func newMapStore() *mapStore { return &mapStore{cached: &snapshot{Map: &cluster.Map{}}} }
+
+// RegisterHandlers makes host serve the map to package mapclient.
+func (store *mapStore) RegisterHandlers(host *tablet.Host) {
+	mapclient.GetDelta.Handle(host, store.serveDelta)
+	mapclient.PollDelta.Handle(host, store.servePoll)
+}
 
 // snapshot is the map with the version of each of its records, which are in key order.
 type snapshot struct {
@@ -31,17 +48,17 @@ type versionedRecord[Record any] struct {
 // loadSnapshot decodes only the records that have changed since the last call. A cached
 // snapshot that is newer than reader is a valid result too: a read may be linearized
 // later, and a transaction fails its condition on the map version.
-func (service *Service) loadSnapshot(reader tablet.Reader) (*snapshot, error) {
+func (store *mapStore) loadSnapshot(reader tablet.Reader) (*snapshot, error) {
 	version, err := versionTable.GetVersion(reader, nil)
 	if err != nil {
 		return nil, err
 	}
 	if version == 0 {
-		return nil, ErrNotInitialized.Errorf("the cluster has not been initialized")
+		return nil, cluster.ErrNotInitialized.Errorf("the cluster has not been initialized")
 	}
-	service.snapshotMutex.Lock()
-	defer service.snapshotMutex.Unlock()
-	cached := service.cached
+	store.mutex.Lock()
+	defer store.mutex.Unlock()
+	cached := store.cached
 	if cached.Version >= version {
 		return cached, nil
 	}
@@ -54,7 +71,7 @@ func (service *Service) loadSnapshot(reader tablet.Reader) (*snapshot, error) {
 	}
 	loaded := &snapshot{&cluster.Map{Version: version}, configs, nodes, tablets, purgeVersion}
 	loaded.Map = cached.ApplyDelta(loaded.getDelta(cached.Version))
-	service.cached = loaded
+	store.cached = loaded
 	return loaded, nil
 }
 
@@ -65,7 +82,7 @@ func ReadStoredMap(host *tablet.Host) (storedMap *cluster.Map, appliedIndex uint
 	var loadedIndex uint64
 	err := host.ViewStoredState(metadata.RootTablet, func(reader tablet.Reader, index uint64) (err error) {
 		loadedIndex = index
-		loaded, err = NewService(nil).loadSnapshot(reader)
+		loaded, err = newMapStore().loadSnapshot(reader)
 		return err
 	})
 	if err != nil {
@@ -117,16 +134,22 @@ func listNewerRecords[Record any](all []*versionedRecord[Record], since uint64) 
 }
 
 // servePoll leaves a map of an older format to serveDelta, which migrates it.
-func (service *Service) servePoll(ctx context.Context, leader *tablet.Leader, id tablet.RequestID, since uint64) (cluster.Delta, error) {
-	loaded, err := tablet.ViewUnconfirmed(leader, service.loadSnapshot)
+func (store *mapStore) servePoll(ctx context.Context, leader *tablet.Leader, id tablet.RequestID, since uint64) (cluster.Delta, error) {
+	loaded, err := tablet.ViewUnconfirmed(leader, store.loadSnapshot)
 	if err != nil || loaded.FormatVersion < release.MinLevel {
-		return service.serveDelta(ctx, leader, id, since)
+		return store.serveDelta(ctx, leader, id, since)
 	}
 	return loaded.getDelta(since), nil
 }
 
-func (service *Service) viewMap(ctx context.Context, leader *tablet.Leader) (*cluster.Map, error) {
-	loaded, err := tablet.View(ctx, leader, service.loadSnapshot)
+// viewMap returns the map, linearizably.
+func (store *mapStore) viewMap(ctx context.Context, leader *tablet.Leader) (*cluster.Map, error) {
+	return tablet.View(ctx, leader, store.loadMap)
+}
+
+// loadMap returns the map of reader or a later one. It fails with cluster.ErrNotInitialized if there is none.
+func (store *mapStore) loadMap(reader tablet.Reader) (*cluster.Map, error) {
+	loaded, err := store.loadSnapshot(reader)
 	if err != nil {
 		return nil, err
 	}

@@ -24,7 +24,8 @@ const checkedNodeID, joiningNodeID topology.NodeID = 1, 2
 
 // staleReplyFixture is a coordinator whose probes return no result. Each node has answered once, an hour ago.
 type staleReplyFixture struct {
-	*coordinator
+	*monitor
+	reporter *reporter
 	// onCommit runs once, at the next write to the root's log.
 	onCommit *atomic.Pointer[func()]
 }
@@ -42,7 +43,10 @@ func newStaleReplyFixture(t *testing.T, state cluster.NodeState) staleReplyFixtu
 	client := mapclient.New(rpctest.StartEndpoint(t, rpctest.NewCredentials(t), topology.Peer{ID: checkedNodeID}).Client, nil)
 	// The map has no object tablet, so a report does not depend on the cached map.
 	client.GetMap().Version = 1 << 32
-	f := staleReplyFixture{&coordinator{monitor: newMonitor(t.Context(), NewService(client), leader)}, onCommit}
+	root := rootTerm{Store: newMapStore(), Leader: leader, Client: client}
+	ledger := newLineageLedger(root.Store)
+	m := newMonitor(t.Context(), root, ledger)
+	f := staleReplyFixture{m, newReporter(root, m, newSweeper(root, m, ledger), ledger), onCommit}
 	nodes := []cluster.Node{{NodeInfo: cluster.NodeInfo{ID: checkedNodeID}, State: state, Epoch: 1}, {NodeInfo: cluster.NodeInfo{ID: joiningNodeID}, State: cluster.NodeUp}}
 	require.NoError(t, tablet.UpdateLocally(t.Context(), leader, "", func(transaction *tablet.Transaction) error {
 		editor := mapEditor{transaction: transaction}
@@ -75,7 +79,7 @@ func TestMemberThatIsDownIsNotCurrentByAnEarlierReply(t *testing.T) {
 	t.Parallel()
 	f := newStaleReplyFixture(t, cluster.NodeUp)
 	f.addRefusedProbes()
-	report, err := f.getReport(t.Context(), 0)
+	report, err := f.reporter.getReport(t.Context(), 0)
 	require.NoError(t, err)
 	require.NotContains(t, report.SilentNodes, checkedNodeID)
 	require.False(t, report.Memberships[0].Members[0].IsCurrent)
@@ -88,7 +92,7 @@ func TestChecksListNodesThatAreUpByAnEarlierReply(t *testing.T) {
 			return f.checkNodes(t.Context(), 0)
 		},
 		"GetReport": func(t *testing.T, f staleReplyFixture) ([]topology.NodeID, error) {
-			report, err := f.getReport(t.Context(), 0)
+			report, err := f.reporter.getReport(t.Context(), 0)
 			return slices.Concat(report.SilentNodes, report.RestartedNodes), err
 		},
 	}
@@ -106,7 +110,7 @@ func TestChecksListNodesThatAreUpByAnEarlierReply(t *testing.T) {
 				f.onCommit.Store(new(func() { test.onCommit(f) }))
 				unconfirmed, err := listUnconfirmedIDs(t, f)
 				require.NoError(t, err)
-				clusterMap, err := f.viewMap(t.Context(), f.leader)
+				clusterMap, err := f.root.ViewMap(t.Context())
 				require.NoError(t, err)
 				// If another write has triggered onCommit before the verdicts, the map has the failure or the restart.
 				if node := clusterMap.Nodes[checkedNodeID]; node.State == cluster.NodeUp && node.Epoch == 1 {

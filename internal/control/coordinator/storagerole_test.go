@@ -33,7 +33,7 @@ func TestNamesakeWithoutStorageRoleCountsAsFormerStorageNode(t *testing.T) {
 		info := cluster.NodeInfo{ID: 1, Name: "n1", Roles: []config.Role{config.RoleStorage}}
 		fixture := newRootFixture(t, cluster.Node{NodeInfo: info, State: cluster.NodeDown, Epoch: 1, Intent: cluster.NodeIntent{IsDraining: isDraining}})
 		info.ID, info.Roles = 2, []config.Role{config.RoleGateway}
-		clusterMap := fixture.editMap(func(editor mapEditor) error { return editor.claimName(editor.indexNameHolders(), info) })
+		clusterMap := fixture.editMap(func(editor mapEditor) error { return editor.claimName(indexNameHolders(editor.Map), info) })
 		require.Equal(t, !isDraining, clusterMap.Nodes[2].HasLostStorageRole)
 	}
 }

@@ -12,11 +12,13 @@ import (
 
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/mapclient"
 	"restripe/internal/control/sweeper"
 	"restripe/internal/metadata"
 	"restripe/internal/rpc"
 	"restripe/internal/storage"
 	"restripe/internal/tablet"
+	"restripe/internal/tablet/leaderterm"
 	"restripe/internal/tablet/table"
 )
 
@@ -48,6 +50,8 @@ const ListAbandonedSweeps tablet.Method[metadata.Empty, map[string]string] = "co
 
 // HasKeptCopies reports whether a node that is up has a copy of another node's shard, which only its sweeps punch.
 const HasKeptCopies tablet.Method[metadata.Empty, bool] = "coordinator.HasKeptCopies"
+
+const sweepTable table.Table[sweepRecord] = 'S' // node ID
 
 const sweepMethod rpc.Method[sweeper.SweepRequest, sweeper.SweepResults] = "coordinator.Sweep"
 
@@ -88,8 +92,11 @@ func (failure sweepFailure) isAbandoned(clusterMap *cluster.Map, node cluster.No
 	return failure.IsPersistent() && isRotationOver && failure.attempt.coversEpochs(clusterMap, node)
 }
 
-// sweepScheduler has each node swept once per node generation, collection epoch, root lineage and sweepInterval.
+// sweeper has each node swept once per node generation, collection epoch, root lineage and sweepInterval.
 type sweepScheduler struct {
+	root    rootTerm
+	monitor *monitor
+	ledger  *lineageLedger
 	// No node was due at idleAt under idleVersion. Both belong to sweepNodes.
 	idleVersion uint64
 	idleAt      time.Time
@@ -98,6 +105,35 @@ type sweepScheduler struct {
 	// records is nil until sweepTable has been loaded.
 	records  map[topology.NodeID]sweepRecord
 	failures map[topology.NodeID]sweepFailure
+}
+
+// newSweeper returns the scheduler of root's term.
+func newSweeper(root rootTerm, monitor *monitor, ledger *lineageLedger) *sweepScheduler {
+	return &sweepScheduler{root: root, monitor: monitor, ledger: ledger}
+}
+
+// registerSweepHandlers makes host serve the package's methods of the root tablet.
+func registerSweepHandlers(host *tablet.Host, lookup leaderterm.Lookup[sweepScheduler]) {
+	leaderterm.Handle(lookup, host, CountPendingSweeps, (*sweepScheduler).servePendingSweepCount)
+	leaderterm.Handle(lookup, host, ListAbandonedSweeps, (*sweepScheduler).serveAbandonedSweeps)
+	leaderterm.Handle(lookup, host, HasKeptCopies, (*sweepScheduler).hasKeptCopies)
+}
+
+// registerSweepDelegate makes server run the sweeps that the root's leader assigns to it.
+func registerSweepDelegate(server *rpc.Server, client *mapclient.Client) {
+	handleAsDelegate(server, client, sweepMethod, sweeper.SweepNodes)
+}
+
+// ListTasks returns the periodic work of the scheduler.
+func (s *sweepScheduler) ListTasks() []Task {
+	return []Task{
+		{Description: "sweep orphan shards", Interval: sweepCheckInterval, Run: s.sweepNodes},
+	}
+}
+
+// deleteSweepRecord belongs in the transaction that takes the node id out of the map.
+func deleteSweepRecord(transaction *tablet.Transaction, id topology.NodeID) {
+	sweepTable.Delete(transaction, table.AppendInteger(nil, id))
 }
 
 // countPendingSweeps ignores the nodes whose sweeps fail persistently, just as it ignores those that are down.
@@ -140,6 +176,7 @@ func (s *sweepScheduler) listDueNodes(clusterMap *cluster.Map, rootLineage stora
 	})
 }
 
+// listFailures returns the error of each node that is up and whose latest sweep has failed.
 func (s *sweepScheduler) listFailures(clusterMap *cluster.Map) map[topology.NodeID]string {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -196,25 +233,8 @@ func (s *sweepScheduler) selectServer(node topology.NodeID, primary topology.Pee
 	return selected
 }
 
-// listOtherServers returns the metadata servers that are responsive, except this one: those that are up, and then the excluded ones.
-func (c *coordinator) listOtherServers(clusterMap *cluster.Map) []topology.Peer {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	var up, excluded []topology.Peer
-	for _, node := range clusterMap.ListMetadataNodes() {
-		switch {
-		case node.ID == c.leader.GetNodeID():
-		case node.State == cluster.NodeUp && c.isResponsive(node.GetPeer()):
-			up = append(up, node.GetPeer())
-		case node.IsExcluded() && c.isResponsive(node.GetPeer()):
-			excluded = append(excluded, node.GetPeer())
-		}
-	}
-	return append(up, excluded...)
-}
-
-func (c *coordinator) countPendingSweeps(ctx context.Context, collectionEpoch uint64) (int, error) {
-	clusterMap, err := c.viewMap(ctx, c.leader)
+func (s *sweepScheduler) servePendingSweepCount(ctx context.Context, collectionEpoch uint64) (int, error) {
+	clusterMap, err := s.root.ViewMap(ctx)
 	if err != nil {
 		return 0, err
 	}
@@ -222,58 +242,58 @@ func (c *coordinator) countPendingSweeps(ctx context.Context, collectionEpoch ui
 		clusterMap = new(*clusterMap)
 		clusterMap.CollectionEpoch = collectionEpoch
 	}
-	return c.sweeper.countPendingSweeps(clusterMap), nil
+	return s.countPendingSweeps(clusterMap), nil
 }
 
-func (c *coordinator) listAbandonedSweeps(ctx context.Context, _ metadata.Empty) (map[string]string, error) {
-	clusterMap, err := c.viewMap(ctx, c.leader)
+func (s *sweepScheduler) serveAbandonedSweeps(ctx context.Context, _ metadata.Empty) (map[string]string, error) {
+	clusterMap, err := s.root.ViewMap(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return c.sweeper.listAbandonedSweeps(clusterMap), nil
+	return s.listAbandonedSweeps(clusterMap), nil
 }
 
-func (c *coordinator) hasKeptCopies(ctx context.Context, _ metadata.Empty) (bool, error) {
-	clusterMap, err := c.viewMap(ctx, c.leader)
+func (s *sweepScheduler) hasKeptCopies(ctx context.Context, _ metadata.Empty) (bool, error) {
+	clusterMap, err := s.root.ViewMap(ctx)
 	if err != nil {
 		return false, err
 	}
-	c.sweeper.mutex.Lock()
-	defer c.sweeper.mutex.Unlock()
-	for id, record := range c.sweeper.records {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for id, record := range s.records {
 		if record.HasKeptCopies && clusterMap.Nodes[id].IsUpStorage() {
 			return true, nil
 		}
 	}
 	// A new leader cannot exclude it before it has loaded the records.
-	return c.sweeper.records == nil, nil
+	return s.records == nil, nil
 }
 
-func (c *coordinator) sweepNodes(ctx context.Context, clusterMap *cluster.Map) error {
-	if c.sweeper.records == nil {
-		if err := c.sweeper.loadRecords(ctx, c.leader); err != nil {
+func (s *sweepScheduler) sweepNodes(ctx context.Context, clusterMap *cluster.Map) error {
+	if s.records == nil {
+		if err := s.loadRecords(ctx, s.root.Leader); err != nil {
 			return err
 		}
 	}
-	if clusterMap.Version == c.sweeper.idleVersion && time.Since(c.sweeper.idleAt) < idleSweepCheckInterval {
+	if clusterMap.Version == s.idleVersion && time.Since(s.idleAt) < idleSweepCheckInterval {
 		return nil
 	}
-	rootLineage, err := tablet.View(ctx, c.leader, c.readRootLineage)
+	rootLineage, err := tablet.View(ctx, s.root.Leader, s.ledger.readRootLineage)
 	if err != nil {
 		return err
 	}
-	nodes := c.sweeper.listDueNodes(clusterMap, rootLineage, c.leader.GetClock().GetTime())
+	nodes := s.listDueNodes(clusterMap, rootLineage, s.root.GetTime())
 	if len(nodes) == 0 {
-		c.sweeper.idleVersion, c.sweeper.idleAt = clusterMap.Version, time.Now()
+		s.idleVersion, s.idleAt = clusterMap.Version, time.Now()
 		return nil
 	}
-	if _, err := c.cluster.SyncMapToVersion(ctx, clusterMap.Version); err != nil {
+	if _, err := s.root.Client.SyncMapToVersion(ctx, clusterMap.Version); err != nil {
 		return err
 	}
-	delegates, otherServers, groups := c.listDelegates(clusterMap), c.listOtherServers(clusterMap), map[topology.Peer][]cluster.Node{}
+	delegates, otherServers, groups := s.monitor.listDelegates(clusterMap), s.monitor.listOtherServers(clusterMap), map[topology.Peer][]cluster.Node{}
 	for _, node := range nodes {
 		primary, _ := delegates.selectDelegates(node)
-		server := c.sweeper.selectServer(node.ID, primary, otherServers)
+		server := s.selectServer(node.ID, primary, otherServers)
 		groups[server] = append(groups[server], node)
 	}
 	var sweeps errgroup.Group
@@ -282,7 +302,7 @@ func (c *coordinator) sweepNodes(ctx context.Context, clusterMap *cluster.Map) e
 	for peer, group := range groups {
 		sweeps.Go(func() (err error) {
 			for nodes := range slices.Chunk(group, batchSize) {
-				err = errors.Join(err, c.sweepBatch(ctx, clusterMap, rootLineage, peer, nodes))
+				err = errors.Join(err, s.sweepBatch(ctx, clusterMap, rootLineage, peer, nodes))
 			}
 			return err
 		})
@@ -291,7 +311,7 @@ func (c *coordinator) sweepNodes(ctx context.Context, clusterMap *cluster.Map) e
 }
 
 // requestSweep has server sweep nodes. The zero peer stands for the coordinator.
-func (c *coordinator) requestSweep(
+func (s *sweepScheduler) requestSweep(
 	ctx context.Context, clusterMap *cluster.Map, rootLineage storage.Lineage, server topology.Peer, nodes []cluster.Node,
 ) (sweeper.SweepResults, error) {
 	request := sweeper.SweepRequest{MapVersion: clusterMap.Version, RootLineage: rootLineage}
@@ -299,19 +319,19 @@ func (c *coordinator) requestSweep(
 		request.Nodes = append(request.Nodes, node.GetPeer())
 	}
 	// The next pass gives the nodes of a server that has gone down to another.
-	ctx, unbind := c.cluster.BindToNodeCondition(ctx, server.ID, func(node cluster.Node) bool {
+	ctx, unbind := s.root.Client.BindToNodeCondition(ctx, server.ID, func(node cluster.Node) bool {
 		return node.State == cluster.NodeUp || node.IsExcluded() && clusterMap.Nodes[server.ID].IsExcluded()
 	})
 	defer unbind()
 	ctx, cancel := context.WithTimeout(ctx, sweeper.MaxSweepDuration)
 	defer cancel()
-	return callDelegate(ctx, c.Service, server, sweepMethod, c.runSweep, request)
+	return callDelegate(ctx, s.root.Client, server, sweepMethod, sweeper.SweepNodes, request)
 }
 
 // sweepBatch stores the finished sweeps, so that the next leader does not repeat them.
-func (c *coordinator) sweepBatch(ctx context.Context, clusterMap *cluster.Map, rootLineage storage.Lineage, delegate topology.Peer, nodes []cluster.Node) error {
-	startedAt := c.leader.GetClock().GetTime()
-	results, err := c.requestSweep(ctx, clusterMap, rootLineage, delegate, nodes)
+func (s *sweepScheduler) sweepBatch(ctx context.Context, clusterMap *cluster.Map, rootLineage storage.Lineage, delegate topology.Peer, nodes []cluster.Node) error {
+	startedAt := s.root.GetTime()
+	results, err := s.requestSweep(ctx, clusterMap, rootLineage, delegate, nodes)
 	if err != nil {
 		return err
 	}
@@ -323,20 +343,16 @@ func (c *coordinator) sweepBatch(ctx context.Context, clusterMap *cluster.Map, r
 			StartedAt: startedAt, NodeGeneration: node.GetGeneration(), CollectionEpoch: clusterMap.CollectionEpoch,
 			LineageHead: rootLineage.GetHead(), HasKeptCopies: result.HasKeptCopies,
 		}
-		if c.sweeper.addResult(node.ID, attempt, result); result.Failure == "" {
+		if s.addResult(node.ID, attempt, result); result.Failure == "" {
 			finished[node.ID] = attempt
 		} else {
 			nodeErr = fmt.Errorf("node %s: %s", node.Name, result.Failure)
 		}
 	}
-	return errors.Join(nodeErr, tablet.UpdateLocally(ctx, c.leader, "", func(transaction *tablet.Transaction) error {
+	return errors.Join(nodeErr, tablet.UpdateLocally(ctx, s.root.Leader, "", func(transaction *tablet.Transaction) error {
 		for id, record := range finished {
 			sweepTable.Put(transaction, table.AppendInteger(nil, id), record)
 		}
 		return nil
 	}))
-}
-
-func (service *Service) runSweep(ctx context.Context, request sweeper.SweepRequest) (sweeper.SweepResults, error) {
-	return sweeper.SweepNodes(ctx, service.cluster, request)
 }

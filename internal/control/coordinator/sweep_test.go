@@ -18,17 +18,18 @@ import (
 
 func TestSweepRetriesUseExcludedServersLast(t *testing.T) {
 	client := rpctest.StartEndpoint(t, rpctest.NewCredentials(t), topology.Peer{ID: 2}).Client
-	c := &coordinator{monitor: newMonitor(t.Context(), NewService(mapclient.New(client, nil)), tablettest.StartLeader(t))}
+	root := rootTerm{Leader: tablettest.StartLeader(t), Client: mapclient.New(client, nil)}
+	m := newMonitor(t.Context(), root, nil)
 	newServer := func(id topology.NodeID, state cluster.NodeState, reason cluster.DownReason) cluster.Node {
 		return cluster.Node{NodeInfo: cluster.NodeInfo{ID: id, Roles: []config.Role{config.RoleMetadata}}, State: state, DownReason: reason}
 	}
 	clusterMap := new(cluster.Map).ApplyDelta(cluster.Delta{Nodes: []cluster.Node{
-		newServer(c.leader.GetNodeID(), cluster.NodeDown, cluster.BrokenLink), newServer(11, cluster.NodeDown, cluster.BrokenLink),
+		newServer(root.Leader.GetNodeID(), cluster.NodeDown, cluster.BrokenLink), newServer(11, cluster.NodeDown, cluster.BrokenLink),
 		newServer(12, cluster.NodeDown, cluster.NoAnswer), newServer(13, cluster.NodeReplaced, cluster.BrokenLink),
 	}})
-	require.Equal(t, []topology.Peer{{ID: 11}}, c.listOtherServers(clusterMap))
+	require.Equal(t, []topology.Peer{{ID: 11}}, m.listOtherServers(clusterMap))
 	clusterMap = clusterMap.ApplyDelta(cluster.Delta{Version: 1, Nodes: []cluster.Node{newServer(14, cluster.NodeUp, 0)}})
-	require.Equal(t, []topology.Peer{{ID: 14}, {ID: 11}}, c.listOtherServers(clusterMap))
+	require.Equal(t, []topology.Peer{{ID: 14}, {ID: 11}}, m.listOtherServers(clusterMap))
 }
 
 // simulateSweeps sweeps one node until it is no longer pending. The servers have the IDs 0 to serverCount-1, and each but workingServer

@@ -52,21 +52,21 @@ func publishTablets(editor mapEditor, publications []mapclient.Publication) erro
 
 // createTablets records the members of each missing tablet before it contacts them, so that a retry by any
 // leader bootstraps the same group.
-func (c *coordinator) createTablets(ctx context.Context, clusterMap *cluster.Map) error {
+func (r *registrar) createTablets(ctx context.Context, clusterMap *cluster.Map) error {
 	if len(clusterMap.ListObjectTablets()) >= clusterMap.Settings.TabletCount {
 		return nil
 	}
-	if err := c.editMap(ctx, c.leader, placeMissingTablets); err != nil {
+	if err := r.root.EditMap(ctx, placeMissingTablets); err != nil {
 		return err
 	}
-	clusterMap, err := c.viewMap(ctx, c.leader)
+	clusterMap, err := r.root.ViewMap(ctx)
 	if err != nil {
 		return err
 	}
 	var bootstraps errgroup.Group
 	var mutex sync.Mutex
 	bootstraps.SetLimit(bootstrapConcurrency)
-	bootstrappedAt := maps.Clone(c.bootstrappedAt)
+	bootstrappedAt := maps.Clone(r.bootstrappedAt)
 	for id, entry := range clusterMap.Tablets {
 		if id == metadata.RootTablet || entry.IsReady || time.Since(bootstrappedAt[id]) < bootstrapTimeout {
 			continue
@@ -74,12 +74,12 @@ func (c *coordinator) createTablets(ctx context.Context, clusterMap *cluster.Map
 		bootstraps.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, bootstrapTimeout)
 			defer cancel()
-			if err := tablet.BootstrapInEpoch(ctx, c.cluster.RPC, id, entry.Members, c.leader.GetRestoreEpoch()); err != nil {
+			if err := tablet.BootstrapInEpoch(ctx, r.root.Client.RPC, id, entry.Members, r.root.Leader.GetRestoreEpoch()); err != nil {
 				return err
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
-			c.bootstrappedAt[id] = time.Now()
+			r.bootstrappedAt[id] = time.Now()
 			return nil
 		})
 	}
@@ -104,18 +104,18 @@ func placeMissingTablets(editor mapEditor) error {
 }
 
 // balanceReplicas records the moves that the tablets' leaders then carry out.
-func (c *coordinator) balanceReplicas(ctx context.Context, clusterMap *cluster.Map) error {
-	if clusterMap.Version == c.balancedVersion {
+func (r *registrar) balanceReplicas(ctx context.Context, clusterMap *cluster.Map) error {
+	if clusterMap.Version == r.balancedVersion {
 		return nil
 	}
-	err := c.editMap(ctx, c.leader, func(editor mapEditor) error {
+	err := r.root.EditMap(ctx, func(editor mapEditor) error {
 		for _, entry := range voterplan.PlanReplicaMoves(editor.Map) {
 			editor.putTablet(entry)
 		}
 		return nil
 	})
 	if err == nil {
-		c.balancedVersion = clusterMap.Version
+		r.balancedVersion = clusterMap.Version
 	}
 	return err
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"restripe/internal/cluster"
 	"restripe/internal/control/reporting"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/table"
@@ -22,7 +23,7 @@ const (
 	unchangedTotalsInterval = time.Minute
 )
 
-// Totals are the figures that the status shows for one or more object tablets; see controller.Summary.
+// Totals are the figures that the status shows for one or more object tablets; see reporting.Summary.
 type Totals struct {
 	VolumeCount                  int              `cbor:"1,keyasint,omitempty"`
 	LogicalBytes                 int64            `cbor:"2,keyasint,omitempty"`
@@ -143,7 +144,7 @@ func (cache *totalsCache) getLastTotals(id tablet.ID) (last observedTotals, exis
 }
 
 // storeTotals commits nothing unless some totals have changed, or are unchangedTotalsInterval newer than their record.
-func (cache *totalsCache) storeTotals(ctx context.Context) error {
+func (cache *totalsCache) storeTotals(ctx context.Context, _ *cluster.Map) error {
 	cache.mutex.Lock()
 	due := maps.Clone(cache.latest)
 	cache.mutex.Unlock()

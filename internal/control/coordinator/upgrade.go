@@ -42,18 +42,18 @@ type Refusal struct {
 	Incarnation uint64    `cbor:"4,keyasint,omitempty"`
 }
 
-func (service *Service) registerUpgradeHandlers(host *tablet.Host) {
-	handleMapUpdate(service, host, FinalizeUpgrade, finalizeUpgrade)
-	handleMapUpdate(service, host, RecordRefusal, recordRefusal)
+func registerUpgradeHandlers(host *tablet.Host, store *mapStore) {
+	handleMapUpdate(store, host, FinalizeUpgrade, finalizeUpgrade)
+	handleMapUpdate(store, host, RecordRefusal, recordRefusal)
 	ListRefusals.Handle(host, func(
 		ctx context.Context, leader *tablet.Leader, _ tablet.RequestID, _ metadata.Empty,
 	) ([]Refusal, error) {
 		return tablet.View(ctx, leader, func(reader tablet.Reader) ([]Refusal, error) {
-			loaded, err := service.loadSnapshot(reader)
+			clusterMap, err := store.loadMap(reader)
 			if err != nil {
 				return nil, err
 			}
-			return listRefusals(reader, loaded.Map, leader.GetClock().GetTime())
+			return listRefusals(reader, clusterMap, leader.GetClock().GetTime())
 		})
 	})
 }
@@ -85,16 +85,16 @@ func finalizeUpgrade(editor mapEditor, _ metadata.Empty) error {
 }
 
 // activateLevel permits the formats of the required level, once every node that is up refuses the binaries without it.
-func (c *coordinator) activateLevel(ctx context.Context, clusterMap *cluster.Map) error {
+func (publisher *protectionPublisher) activateLevel(ctx context.Context, clusterMap *cluster.Map) error {
 	isReady := func(current *cluster.Map) bool {
 		isUp := func(node cluster.Node) bool { return node.State == cluster.NodeUp }
 		return current.RequiredLevel > current.FormatVersion && !hasOlderFormat(current.Config) &&
-			!slices.ContainsFunc(c.protection.listPendingNodes(current), isUp)
+			!slices.ContainsFunc(publisher.listPendingNodes(current), isUp)
 	}
 	if !isReady(clusterMap) {
 		return nil
 	}
-	return c.editMap(ctx, c.leader, func(editor mapEditor) error {
+	return publisher.root.EditMap(ctx, func(editor mapEditor) error {
 		if isReady(editor.Map) {
 			slog.Info("activating a format level", "from", editor.FormatVersion, "to", editor.RequiredLevel)
 			next := editor.Config
@@ -111,7 +111,7 @@ func listRefusals(reader tablet.Reader, clusterMap *cluster.Map, now time.Time) 
 	if len(refusals) == 0 {
 		return nil, err
 	}
-	holders := mapEditor{Map: clusterMap}.indexNameHolders()
+	holders := indexNameHolders(clusterMap)
 	return slices.DeleteFunc(refusals, func(refusal Refusal) bool {
 		return now.Sub(refusal.Time) > refusalLifetime ||
 			holders[refusal.NodeName].Incarnation != refusal.Incarnation ||
@@ -129,7 +129,7 @@ func recordRefusal(editor mapEditor, refusal Refusal) error {
 	index, exists := slices.BinarySearchFunc(refusals, refusal, func(a, b Refusal) int {
 		return cmp.Compare(a.NodeName, b.NodeName)
 	})
-	refusal.Incarnation = editor.indexNameHolders()[refusal.NodeName].Incarnation
+	refusal.Incarnation = indexNameHolders(editor.Map)[refusal.NodeName].Incarnation
 	switch {
 	case !exists && len(refusals) < maxRefusalCount:
 		refusals = slices.Insert(refusals, index, refusal)

@@ -29,15 +29,15 @@ func TestLevelBecomesActiveOnceEveryNodeThatIsUpRequiresIt(t *testing.T) {
 		cluster.Node{NodeInfo: cluster.NodeInfo{ID: 1, Name: "a"}, State: cluster.NodeUp},
 		cluster.Node{NodeInfo: cluster.NodeInfo{ID: 2, Name: "b"}, State: cluster.NodeUp},
 		cluster.Node{NodeInfo: cluster.NodeInfo{ID: 3, Name: "c"}, State: cluster.NodeDown})
-	c := &coordinator{monitor: newMonitor(t.Context(), f.service, f.leader)}
+	publisher := newProtectionPublisher(f.rootTerm, nil)
 	for index, expected := range []release.Level{release.MaxLevel, nextLevel} {
 		id := topology.NodeID(index + 1)
-		c.protection.receipts.Store(id, newProtectionReceipt(clusterMap, id))
-		require.NoError(t, c.activateLevel(t.Context(), clusterMap))
-		clusterMap = f.editMap(func(mapEditor) error { return nil })
+		publisher.receipts.Store(id, newProtectionReceipt(clusterMap, id))
+		require.NoError(t, publisher.activateLevel(t.Context(), clusterMap))
+		clusterMap = f.getMap()
 		require.Equal(t, release.Levels{Active: expected, Required: nextLevel}, clusterMap.GetLevels())
 	}
-	require.Len(t, c.protection.listPendingNodes(clusterMap), 3, "the nodes must also learn of the activation")
+	require.Len(t, publisher.listPendingNodes(clusterMap), 3, "the nodes must also learn of the activation")
 }
 
 func TestRefusalsAreBoundedAndEndWithTheirCause(t *testing.T) {
@@ -49,9 +49,9 @@ func TestRefusalsAreBoundedAndEndWithTheirCause(t *testing.T) {
 		}).Version
 	}
 	listNames := func(age time.Duration) (names []string) {
-		clusterMap := f.editMap(func(mapEditor) error { return nil })
-		refusals, err := tablet.View(t.Context(), f.leader, func(reader tablet.Reader) ([]Refusal, error) {
-			return listRefusals(reader, clusterMap, f.leader.GetClock().GetTime().Add(age))
+		clusterMap := f.getMap()
+		refusals, err := tablet.View(t.Context(), f.Leader, func(reader tablet.Reader) ([]Refusal, error) {
+			return listRefusals(reader, clusterMap, f.Leader.GetClock().GetTime().Add(age))
 		})
 		require.NoError(t, err)
 		for _, refusal := range refusals {

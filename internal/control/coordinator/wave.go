@@ -15,6 +15,8 @@ import (
 	"restripe/internal/metadata"
 	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/tablet"
+	"restripe/internal/tablet/leaderterm"
+	"restripe/internal/tablet/table"
 )
 
 const (
@@ -42,7 +44,7 @@ const (
 	GetWaveProgress tablet.Method[metadata.Empty, WaveProgress] = "coordinator.GetWaveProgress"
 )
 
-// WaveStateRequest holds the parameters of cluster.Map.SetWaveState.
+// WaveStateRequest holds the parameters of reconfig.SetWaveState.
 type WaveStateRequest struct {
 	State   cluster.WaveState
 	Cohorts []string
@@ -81,19 +83,71 @@ type WaveProgress struct {
 	ObservedAt time.Time `cbor:"150,keyasint,omitzero"`
 }
 
-func (service *Service) startWave(ctx context.Context, leader *tablet.Leader, id tablet.RequestID, request cluster.WaveRequest) (cluster.Wave, error) {
-	c, err := service.registry.WaitForState(ctx, leader)
+// Tables of the root tablet, each with a single record.
+const (
+	progressTable table.Table[WaveProgress] = 'W'
+	counterTable  table.Table[waveCounters] = 'M'
+)
+
+// waveTracker starts waves, and measures and finishes them, during one term.
+type waveTracker struct {
+	root    rootTerm
+	monitor *monitor
+	sweeper *sweepScheduler
+
+	// The remaining fields belong to trackWave, which collects fresh counters when finishedCohortCount grows.
+	finishedCohortCount int
+	counters            waveCounters
+	wavePass            wavePass
+	cohortPasses        map[string]wavePass
+}
+
+// newWaveTracker returns the tracker of root's term.
+func newWaveTracker(root rootTerm, monitor *monitor, sweeps *sweepScheduler) *waveTracker {
+	return &waveTracker{root: root, monitor: monitor, sweeper: sweeps}
+}
+
+// registerWaveHandlers makes host serve the package's methods of the root tablet.
+func registerWaveHandlers(host *tablet.Host, store *mapStore, lookup leaderterm.Lookup[waveTracker]) {
+	GetWaveProgress.HandleView(host, func(reader tablet.Reader, _ metadata.Empty) (WaveProgress, error) {
+		return readWaveProgress(reader, store)
+	})
+	ListWaves.HandleView(host, func(reader tablet.Reader, limit int) ([]WaveProgress, error) {
+		return listWaves(reader, store, limit)
+	})
+	handleMapUpdate(store, host, SetWaveState, setWaveState)
+	leaderterm.Handle(lookup, host, PreviewWave, (*waveTracker).previewWave)
+	StartWave.Handle(host, func(
+		ctx context.Context, leader *tablet.Leader, id tablet.RequestID, request cluster.WaveRequest,
+	) (cluster.Wave, error) {
+		tracker, err := lookup(ctx, leader)
+		if err != nil {
+			return cluster.Wave{}, err
+		}
+		return tracker.startWave(ctx, id, request)
+	})
+}
+
+// ListTasks returns the periodic work of the tracker.
+func (tracker *waveTracker) ListTasks() []Task {
+	return []Task{
+		{Description: "follow the conversion window", Interval: windowCheckInterval, Run: tracker.followConversionWindow},
+		{Description: "track the wave", Interval: waveCheckInterval, Run: tracker.trackWave},
+	}
+}
+
+// startWave starts or joins a wave, once for each request id.
+func (tracker *waveTracker) startWave(
+	ctx context.Context, id tablet.RequestID, request cluster.WaveRequest,
+) (cluster.Wave, error) {
+	clusterMap, err := tracker.root.ViewMap(ctx)
 	if err != nil {
 		return cluster.Wave{}, err
 	}
-	clusterMap, err := service.viewMap(ctx, leader)
-	if err != nil {
-		return cluster.Wave{}, err
-	}
-	counters := newWaveCounters(clusterMap, c.collectRecentCounters(ctx, clusterMap))
+	counters := newWaveCounters(clusterMap, tracker.monitor.collectRecentCounters(ctx, clusterMap))
 	// The new map wakes trackWave, whose summaries bring it to every tablet.
-	defer service.cluster.TrySyncMap(ctx)
-	return updateMap(ctx, service, leader, id, func(editor mapEditor) (cluster.Wave, error) {
+	defer tracker.root.Client.TrySyncMap(ctx)
+	return updateMap(ctx, tracker.root.Store, tracker.root.Leader, id, func(editor mapEditor) (cluster.Wave, error) {
 		next, err := reconfig.PlanWave(editor.Map, request, editor.transaction.GetTime())
 		if err != nil {
 			return cluster.Wave{}, err
@@ -113,6 +167,7 @@ func (service *Service) startWave(ctx context.Context, leader *tablet.Leader, id
 	})
 }
 
+// setWaveState pauses, resumes or cancels conversions, and records the end of a cancelled wave.
 func setWaveState(editor mapEditor, request WaveStateRequest) error {
 	next := *editor.Map
 	if err := reconfig.SetWaveState(&next, request.State, request.Cohorts...); err != nil {
@@ -127,8 +182,9 @@ func setWaveState(editor mapEditor, request WaveStateRequest) error {
 	return err
 }
 
-func (service *Service) getWaveProgress(reader tablet.Reader, _ metadata.Empty) (WaveProgress, error) {
-	loaded, err := service.loadSnapshot(reader)
+// readWaveProgress fails with errkind.NotFound if there has been no wave.
+func readWaveProgress(reader tablet.Reader, store *mapStore) (WaveProgress, error) {
+	loaded, err := store.loadMap(reader)
 	if err != nil {
 		return WaveProgress{}, err
 	}
@@ -170,66 +226,66 @@ func (pass *wavePass) advancePass(wave cluster.Wave, summary reporting.Summary, 
 
 // trackWave records the progress of the active wave, and finishes it after its last pass. It reads
 // the nodes' counters after the tablets' summaries, so a finished wave's measurement is complete.
-func (c *coordinator) trackWave(ctx context.Context, clusterMap *cluster.Map) error {
+func (tracker *waveTracker) trackWave(ctx context.Context, clusterMap *cluster.Map) error {
 	if !clusterMap.Wave.IsActive() {
-		return c.waitForNextCheck(ctx, clusterMap)
+		return tracker.waitForNextCheck(ctx, clusterMap)
 	}
 	summaryCtx, cancel := context.WithTimeout(ctx, summaryTimeout)
 	defer cancel()
-	if _, err := c.cluster.SyncMapToVersion(summaryCtx, clusterMap.Version); err != nil {
+	if _, err := tracker.root.Client.SyncMapToVersion(summaryCtx, clusterMap.Version); err != nil {
 		return err
 	}
-	summary, err := reporting.CollectSummaries(summaryCtx, c.cluster, clusterMap, nil)
+	summary, err := reporting.CollectSummaries(summaryCtx, tracker.root.Client, clusterMap, nil)
 	if err != nil {
 		return err
 	}
-	observedAt := c.leader.GetClock().GetTime()
-	isClean := summary.CleanupCount == 0 && c.sweeper.countPendingSweeps(clusterMap) == 0
-	isFinished := c.wavePass.advancePass(clusterMap.Wave, summary, observedAt) && isClean
-	cohortBacklogs, finishedCohorts := c.advanceCohortPasses(clusterMap, summary, observedAt)
+	observedAt := tracker.root.GetTime()
+	isClean := summary.CleanupCount == 0 && tracker.sweeper.countPendingSweeps(clusterMap) == 0
+	isFinished := tracker.wavePass.advancePass(clusterMap.Wave, summary, observedAt) && isClean
+	cohortBacklogs, finishedCohorts := tracker.advanceCohortPasses(clusterMap, summary, observedAt)
 	if isFinished || !isClean {
 		finishedCohorts = nil
 	}
-	if err := c.updateCounters(ctx, clusterMap, isFinished || len(finishedCohorts) > c.finishedCohortCount); err != nil {
+	if err := tracker.updateCounters(ctx, clusterMap, isFinished || len(finishedCohorts) > tracker.finishedCohortCount); err != nil {
 		return err
 	}
-	c.finishedCohortCount = len(finishedCohorts)
+	tracker.finishedCohortCount = len(finishedCohorts)
 	progress := WaveProgress{
 		CohortBacklogs: cohortBacklogs, FinishedCohorts: finishedCohorts, ObservedAt: observedAt,
 		Converted: summary.Converted, Remaining: summary.Remaining, Backlog: summary.Conversion,
 		RetiringBytes: summary.RetiringBytes,
-		Measured:      c.counters.Measured, NodeLoad: c.counters.getNodeLoad(clusterMap),
+		Measured:      tracker.counters.Measured, NodeLoad: tracker.counters.getNodeLoad(clusterMap),
 	}
 	if isFinished {
 		progress.EndedAt = observedAt
 	}
-	if err := c.recordProgress(ctx, clusterMap, progress); err != nil {
+	if err := tracker.recordProgress(ctx, clusterMap, progress); err != nil {
 		return err
 	}
-	return c.waitForNextCheck(ctx, clusterMap)
+	return tracker.waitForNextCheck(ctx, clusterMap)
 }
 
 // advanceCohortPasses returns the backlog of each cohort of the wave, and the unpaused cohorts that have no volume left to
 // wait for. A tablet may have answered under a later map than clusterMap, so the backlogs must not depend on the pause.
-func (c *coordinator) advanceCohortPasses(clusterMap *cluster.Map, summary reporting.Summary, now time.Time) (backlogs map[string]reporting.Backlog, finished []string) {
+func (tracker *waveTracker) advanceCohortPasses(clusterMap *cluster.Map, summary reporting.Summary, now time.Time) (backlogs map[string]reporting.Backlog, finished []string) {
 	backlogs, passes := map[string]reporting.Backlog{}, map[string]wavePass{}
 	for cohort := range clusterMap.Wave.Targets {
-		part, pass := summary.ConversionByCohort[cohort], c.cohortPasses[cohort]
+		part, pass := summary.ConversionByCohort[cohort], tracker.cohortPasses[cohort]
 		isComplete := pass.advancePass(clusterMap.Wave, reporting.Summary{Conversion: part.Backlog, OldestUnconverted: part.OldestCreatedAt}, now)
 		if isComplete && !clusterMap.IsCohortPaused(cohort) {
 			finished = append(finished, cohort)
 		}
 		backlogs[cohort], passes[cohort] = part.Backlog, pass
 	}
-	c.cohortPasses = passes
+	tracker.cohortPasses = passes
 	return backlogs, finished
 }
 
 // recordProgress finishes the wave of clusterMap if progress has an end. The counters grow with the cluster, so they
 // are stored less often.
-func (c *coordinator) recordProgress(ctx context.Context, clusterMap *cluster.Map, progress WaveProgress) error {
-	isCheckpointDue, hasStored := time.Since(c.counters.storedAt) > time.Duration(len(clusterMap.Nodes))*checkpointIntervalPerNode, false
-	err := c.editMap(ctx, c.leader, func(editor mapEditor) error {
+func (tracker *waveTracker) recordProgress(ctx context.Context, clusterMap *cluster.Map, progress WaveProgress) error {
+	isCheckpointDue, hasStored := time.Since(tracker.counters.storedAt) > time.Duration(len(clusterMap.Nodes))*checkpointIntervalPerNode, false
+	err := tracker.root.EditMap(ctx, func(editor mapEditor) error {
 		previous, _, err := progressTable.Get(editor.transaction, nil)
 		if err != nil || editor.Wave.ID != clusterMap.Wave.ID || editor.Wave.JoinCount != clusterMap.Wave.JoinCount || !editor.Wave.IsActive() {
 			return err
@@ -250,12 +306,12 @@ func (c *coordinator) recordProgress(ctx context.Context, clusterMap *cluster.Ma
 		}
 		progressTable.Put(editor.transaction, nil, progress)
 		if hasStored = isCheckpointDue; hasStored {
-			counterTable.Put(editor.transaction, nil, c.counters)
+			counterTable.Put(editor.transaction, nil, tracker.counters)
 		}
 		return err
 	})
 	if err == nil && hasStored {
-		c.counters.storedAt = time.Now()
+		tracker.counters.storedAt = time.Now()
 	}
 	return err
 }
@@ -280,13 +336,13 @@ func (editor mapEditor) keepFinishedPolicies(finishedCohorts []string) {
 }
 
 // waitForNextCheck ends early if the map changes, so that a new wave is picked up at once.
-func (c *coordinator) waitForNextCheck(ctx context.Context, clusterMap *cluster.Map) error {
-	current, changed := c.cluster.WatchMap()
+func (tracker *waveTracker) waitForNextCheck(ctx context.Context, clusterMap *cluster.Map) error {
+	current, changed := tracker.root.Client.WatchMap()
 	if current.Version > clusterMap.Version {
 		return nil
 	}
-	interval := getWaveCheckInterval(clusterMap, c.leader.GetClock().GetTime().Sub(clusterMap.Wave.StartedAt))
-	if clusterMap.Settings.ConversionCap < 1 && c.counters.Measured.Conversion.NetworkBytes > 0 {
+	interval := getWaveCheckInterval(clusterMap, tracker.root.GetTime().Sub(clusterMap.Wave.StartedAt))
+	if clusterMap.Settings.ConversionCap < 1 && tracker.counters.Measured.Conversion.NetworkBytes > 0 {
 		interval = max(interval, cappedWaveCheckInterval)
 	}
 	select {

@@ -19,7 +19,7 @@ func TestCohortIsFinishedOnlyWithoutBacklog(t *testing.T) {
 	}}
 	paused := reporting.ConversionBacklog{Backlog: reporting.Backlog{VolumeCount: 3, WaitReason: "the conversion is paused"}}
 	summary := reporting.Summary{ConversionByCohort: map[string]reporting.ConversionBacklog{"c0": paused, "c1": paused}}
-	backlogs, finished := new(coordinator).advanceCohortPasses(clusterMap, summary, time.Now())
+	backlogs, finished := new(waveTracker).advanceCohortPasses(clusterMap, summary, time.Now())
 	require.Equal(t, []string{"c2"}, finished)
 	require.Equal(t, paused.Backlog, backlogs["c0"])
 }

@@ -3,7 +3,6 @@ package coordinator
 import (
 	"math"
 
-	"restripe/internal/metadata"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/table"
 )
@@ -41,12 +40,12 @@ func (editor mapEditor) archiveWave() error {
 	return nil
 }
 
-func (service *Service) listWaves(reader tablet.Reader, limit int) ([]WaveProgress, error) {
-	loaded, err := service.loadSnapshot(reader)
+func listWaves(reader tablet.Reader, store *mapStore, limit int) ([]WaveProgress, error) {
+	loaded, err := store.loadMap(reader)
 	if err != nil || loaded.Wave.ID == 0 {
 		return nil, err
 	}
-	latest, err := service.getWaveProgress(reader, metadata.Empty{})
+	latest, err := readWaveProgress(reader, store)
 	if err != nil || limit <= 1 {
 		return []WaveProgress{latest}, err
 	}

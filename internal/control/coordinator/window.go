@@ -11,12 +11,12 @@ import (
 const windowCheckInterval = time.Second
 
 // followConversionWindow publishes each opening and closing of the conversion window.
-func (c *coordinator) followConversionWindow(ctx context.Context, clusterMap *cluster.Map) error {
-	if clusterMap.Settings.ConversionWindow.IsOpen(c.leader.GetClock().GetTime()) != clusterMap.IsWindowClosed {
+func (tracker *waveTracker) followConversionWindow(ctx context.Context, clusterMap *cluster.Map) error {
+	if clusterMap.Settings.ConversionWindow.IsOpen(tracker.root.GetTime()) != clusterMap.IsWindowClosed {
 		return nil
 	}
 	slog.Info("the conversion window changes", "window", clusterMap.Settings.ConversionWindow, "is_open", clusterMap.IsWindowClosed)
-	return c.editMap(ctx, c.leader, func(editor mapEditor) error {
+	return tracker.root.EditMap(ctx, func(editor mapEditor) error {
 		editor.putConfigWithWindow(editor.Config)
 		return nil
 	})

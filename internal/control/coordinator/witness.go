@@ -53,7 +53,7 @@ func (m *monitor) assignWitnesses(clusterMap *cluster.Map, delegates delegateSet
 			continue
 		}
 		primary, _ := delegates.selectDelegates(node)
-		prober := clusterMap.Nodes[cmp.Or(primary.ID, m.leader.GetNodeID())]
+		prober := clusterMap.Nodes[cmp.Or(primary.ID, m.root.Leader.GetNodeID())]
 		witness, exists := selectWitness(servers, node, getMachine(prober.ID), prober.Rack)
 		if !exists && allNodes == nil {
 			allNodes = m.listWitnessCandidates(clusterMap.ListNodes(isMonitored), getMachine)
@@ -118,7 +118,7 @@ func (m *monitor) listWitnessCandidates(nodes []cluster.Node, getMachine func(to
 
 // isResponsive is false too for a node that answers only its witness.
 func (m *monitor) isResponsive(peer topology.Peer) bool {
-	return !m.observations[peer.ID].isSuspect() && m.cluster.RPC.Health.GetState(peer) <= health.Slow
+	return !m.observations[peer.ID].isSuspect() && m.root.Client.RPC.Health.GetState(peer) <= health.Slow
 }
 
 // selectWitness prefers a responsive candidate, then one outside the prober's rack, then the node's next delegate, which

@@ -29,8 +29,9 @@ func listDownNodes(t *testing.T, nodeCount int, canReach func(prober, node topol
 		clusterMap.Nodes[info.ID] = cluster.Node{NodeInfo: info, State: cluster.NodeUp}
 	}
 	endpoint := rpctest.StartEndpoint(t, rpctest.NewCredentials(t), topology.Peer{ID: 1})
-	m, getMachine := newMonitor(t.Context(), NewService(mapclient.New(endpoint.Client, nil)), tablettest.StartLeader(t)), newMachineLookup(clusterMap)
-	require.EqualValues(t, 1, m.leader.GetNodeID())
+	root := rootTerm{Leader: tablettest.StartLeader(t), Client: mapclient.New(endpoint.Client, nil)}
+	m, getMachine := newMonitor(t.Context(), root, nil), newMachineLookup(clusterMap)
+	require.EqualValues(t, 1, root.Leader.GetNodeID())
 	// An answer clears the earlier failures, so the failures come last.
 	probeGroups := func(groups map[topology.Peer]groupRequest) {
 		for _, isAnswered := range []bool{true, false} {

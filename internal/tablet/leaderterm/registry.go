@@ -67,8 +67,34 @@ func HandleWithState[State, Request, Response any](
 	registry *Registry[State], host *tablet.Host, method tablet.Method[Request, Response],
 	handler func(*State, context.Context, Request) (Response, error),
 ) {
-	method.Handle(host, func(ctx context.Context, leader *tablet.Leader, _ tablet.RequestID, request Request) (response Response, err error) {
+	Handle(registry.WaitForState, host, method, handler)
+}
+
+// Lookup waits for a value that lasts for the term of leader.
+type Lookup[State any] func(ctx context.Context, leader *tablet.Leader) (*State, error)
+
+// NewLookup returns the Lookup of one component of the states in registry.
+func NewLookup[State, Component any](
+	registry *Registry[State], getComponent func(*State) *Component,
+) Lookup[Component] {
+	return func(ctx context.Context, leader *tablet.Leader) (*Component, error) {
 		state, err := registry.WaitForState(ctx, leader)
+		if err != nil {
+			return nil, err
+		}
+		return getComponent(state), nil
+	}
+}
+
+// Handle serves method from the result of lookup.
+func Handle[State, Request, Response any](
+	lookup Lookup[State], host *tablet.Host, method tablet.Method[Request, Response],
+	handler func(*State, context.Context, Request) (Response, error),
+) {
+	method.Handle(host, func(
+		ctx context.Context, leader *tablet.Leader, _ tablet.RequestID, request Request,
+	) (response Response, err error) {
+		state, err := lookup(ctx, leader)
 		if err != nil {
 			return response, err
 		}
