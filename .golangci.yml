@@ -225,6 +225,13 @@ linters:
             - restripe/internal/control/verifier
             - restripe/internal/control/volumeindex
             - restripe/internal/control/collector
+        coordinator-base:
+          list-mode: lax
+          files: ["**/internal/control/coordinator/{mapstore,rootlineage,liveness}/**", "!$test"]
+          deny: [{pkg: restripe/internal/control/coordinator, desc: "it is not in a lower layer"}]
+          allow:
+            - restripe/internal/control/coordinator/mapstore
+            - restripe/internal/control/coordinator/rootlineage
         gateway:
           list-mode: lax
           files: ["**/internal/gateway/**", "!$test"]

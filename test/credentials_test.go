@@ -15,7 +15,7 @@ import (
 	"restripe/internal/cluster/access"
 	"restripe/internal/cluster/mapclient"
 	"restripe/internal/config"
-	"restripe/internal/control/coordinator"
+	"restripe/internal/control/coordinator/liveness"
 	"restripe/internal/metadata"
 	"restripe/internal/rpc"
 	"restripe/internal/tablet"
@@ -81,7 +81,7 @@ func checkRoles(t *testing.T, running *testCluster) {
 		if role != config.RoleMetadata {
 			requireRoleCheck(t, false, err)
 		}
-		_, err = coordinator.ProbeNode.Call(t.Context(), client.RPC, topology.Peer{Address: settings.Seeds[0]}, coordinator.ProbeRequest{})
+		_, err = liveness.ProbeNode.Call(t.Context(), client.RPC, topology.Peer{Address: settings.Seeds[0]}, liveness.ProbeRequest{})
 		requireRoleCheck(t, true, err)
 	}
 

@@ -13,7 +13,7 @@ import (
 	"restripe/internal/admin"
 	"restripe/internal/base/topology"
 	"restripe/internal/config"
-	"restripe/internal/control/coordinator"
+	"restripe/internal/control/coordinator/liveness"
 	"restripe/internal/control/ranges/rangestest"
 	"restripe/internal/devtools/workload"
 	"restripe/internal/erasure"
@@ -232,7 +232,7 @@ func (cluster *testCluster) collectRepairTraffic(skippedName string) (traffics [
 	defer client.Close()
 	for _, node := range manifest.Nodes {
 		if node.Name != skippedName {
-			reply, err := coordinator.ProbeNode.Call(cluster.t.Context(), client, topology.Peer{Address: node.Address}, coordinator.ProbeRequest{})
+			reply, err := liveness.ProbeNode.Call(cluster.t.Context(), client, topology.Peer{Address: node.Address}, liveness.ProbeRequest{})
 			require.NoError(cluster.t, err)
 			traffics = append(traffics, reply.Traffic.Repair)
 		}

@@ -26,7 +26,7 @@ import (
 	"restripe/internal/base/statefile"
 	"restripe/internal/base/topology"
 	"restripe/internal/config"
-	"restripe/internal/control/coordinator"
+	"restripe/internal/control/coordinator/membership"
 	"restripe/internal/devtools/devcluster"
 	"restripe/internal/metadata"
 	"restripe/internal/rpc"
@@ -229,7 +229,7 @@ func (cluster *fixtureCluster) requireInitIsRefused() {
 	client := rpc.NewClient(issued, &rpc.Meter{})
 	defer client.Close()
 	waitUntil(t, "all nodes have announced themselves", func() bool {
-		state, err := coordinator.InspectNode.Call(t.Context(), client, topology.Peer{Address: cluster.nodes[0].Address}, metadata.Empty{})
+		state, err := membership.InspectNode.Call(t.Context(), client, topology.Peer{Address: cluster.nodes[0].Address}, metadata.Empty{})
 		return err == nil && len(state.AnnouncedNodes) == fixtureNodeCount-1
 	})
 	_, stderr, err := captureOutput(newCommand(t, nil, executable, "init", "--config", cluster.adminConfigPath))
@@ -291,7 +291,7 @@ func (cluster *fixtureCluster) restoreBackupWithThreeParities() {
 	defer client.Close()
 	waitUntil(t, "all nodes have announced themselves", func() bool {
 		seed := topology.Peer{Address: cluster.nodes[0].Address}
-		state, err := coordinator.InspectNode.Call(t.Context(), client, seed, metadata.Empty{})
+		state, err := membership.InspectNode.Call(t.Context(), client, seed, metadata.Empty{})
 		return err == nil && len(state.AnnouncedNodes) == len(cluster.nodes)-1
 	})
 	// Nothing listens on the port that the backup has for its metadata server.

@@ -7,7 +7,7 @@ import (
 	"restripe/internal/admin/backup"
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/topology"
-	"restripe/internal/control/coordinator"
+	"restripe/internal/control/coordinator/membership"
 	"restripe/internal/metadata"
 )
 
@@ -42,7 +42,7 @@ func (client *Client) requireNoEarlierCluster(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout*time.Duration(len(client.seeds)))
 	defer cancel()
 	for _, address := range client.seeds {
-		state, err := coordinator.InspectNode.Call(ctx, client.cluster.RPC, topology.Peer{Address: address}, metadata.Empty{})
+		state, err := membership.InspectNode.Call(ctx, client.cluster.RPC, topology.Peer{Address: address}, metadata.Empty{})
 		if err != nil {
 			return err
 		}

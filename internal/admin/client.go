@@ -14,6 +14,7 @@ import (
 	"restripe/internal/cluster/mapclient"
 	"restripe/internal/config"
 	"restripe/internal/control/coordinator"
+	"restripe/internal/control/coordinator/liveness"
 	"restripe/internal/control/reporting"
 	"restripe/internal/metadata"
 	"restripe/internal/rpc"
@@ -151,7 +152,7 @@ func (client *Client) ChangeSettings(ctx context.Context, change func(*metadata.
 		return next, err
 	}
 	return next, client.waitUntil(ctx, func() (string, error) {
-		_, err := callRoot(ctx, client, coordinator.CheckNodes, 0)
+		_, err := callRoot(ctx, client, liveness.CheckNodes, 0)
 		return "", err
 	})
 }

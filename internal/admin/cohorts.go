@@ -5,13 +5,13 @@ import (
 	"slices"
 
 	"restripe/internal/base/errkind"
-	"restripe/internal/control/coordinator"
+	"restripe/internal/control/coordinator/advice"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
 )
 
 // Cohort is the state of one cohort, with its advice.
-type Cohort = coordinator.Cohort
+type Cohort = advice.Cohort
 
 // AdviceReport is the advice for some cohorts.
 type AdviceReport struct {
@@ -42,13 +42,13 @@ func (client *Client) ListCohorts(ctx context.Context, names []string) ([]Cohort
 	if err := client.ValidateCohorts(ctx, names); err != nil {
 		return nil, err
 	}
-	cohorts, err := callRoot(ctx, client, coordinator.ListCohorts, metadata.Empty{})
+	cohorts, err := callRoot(ctx, client, advice.ListCohorts, metadata.Empty{})
 	return slices.DeleteFunc(cohorts, func(cohort Cohort) bool { return len(names) > 0 && !slices.Contains(names, cohort.Name) }), err
 }
 
 // ImportHistories stores the failure data of cohorts in one transaction.
-func (client *Client) ImportHistories(ctx context.Context, request coordinator.ImportRequest) error {
-	_, err := callRoot(ctx, client, coordinator.ImportHistories, request)
+func (client *Client) ImportHistories(ctx context.Context, request advice.ImportRequest) error {
+	_, err := callRoot(ctx, client, advice.ImportHistories, request)
 	return err
 }
 

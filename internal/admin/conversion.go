@@ -12,7 +12,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"restripe/internal/cluster"
-	"restripe/internal/control/coordinator"
+	"restripe/internal/control/coordinator/wave"
 	"restripe/internal/control/reporting"
 	"restripe/internal/metadata"
 )
@@ -41,7 +41,7 @@ func (timer *blockageTimer) addObservation(isBlocked bool, observedAt time.Time)
 	return observedAt.Sub(timer.firstObservedAt)
 }
 
-func newReport(progress coordinator.WaveProgress, now time.Time) *ConversionReport {
+func newReport(progress wave.Progress, now time.Time) *ConversionReport {
 	total, wave := progress.Converted, progress.Wave
 	total.AddTotals(progress.Remaining)
 	report := &ConversionReport{
@@ -90,7 +90,7 @@ func (report *ConversionReport) setWaiting(now time.Time) {
 }
 
 // listAwaitedBacklogs returns the backlogs of those of cohorts that have one and are not paused.
-func listAwaitedBacklogs(progress coordinator.WaveProgress, cohorts []string) (backlogs []reporting.Backlog) {
+func listAwaitedBacklogs(progress wave.Progress, cohorts []string) (backlogs []reporting.Backlog) {
 	for _, cohort := range cohorts {
 		if backlog := progress.CohortBacklogs[cohort]; backlog.VolumeCount > 0 && !slices.Contains(progress.PausedCohorts, cohort) {
 			backlogs = append(backlogs, backlog)
@@ -100,7 +100,7 @@ func listAwaitedBacklogs(progress coordinator.WaveProgress, cohorts []string) (b
 }
 
 // areCohortsBlocked reports whether the unpaused ones of cohorts have volumes left, and all of those are blocked.
-func areCohortsBlocked(progress coordinator.WaveProgress, cohorts []string) bool {
+func areCohortsBlocked(progress wave.Progress, cohorts []string) bool {
 	backlogs := listAwaitedBacklogs(progress, cohorts)
 	return len(backlogs) > 0 && !slices.ContainsFunc(backlogs, func(backlog reporting.Backlog) bool { return !backlog.IsBlocked() })
 }
@@ -124,7 +124,7 @@ func (client *Client) PlanConversion(ctx context.Context, request ConversionRequ
 	if _, err := client.cluster.SyncMap(ctx); err != nil {
 		return nil, err
 	}
-	preview, err := callRoot(ctx, client, coordinator.PreviewWave, request)
+	preview, err := callRoot(ctx, client, wave.Preview, request)
 	if err != nil {
 		return nil, err
 	}
@@ -140,7 +140,7 @@ func (client *Client) StartConversion(ctx context.Context, request ConversionReq
 	if err != nil {
 		return nil, err
 	}
-	wave, err := callRoot(ctx, client, coordinator.StartWave, request)
+	wave, err := callRoot(ctx, client, wave.Start, request)
 	if err != nil {
 		return nil, err
 	}
@@ -154,7 +154,7 @@ func (client *Client) StartConversion(ctx context.Context, request ConversionReq
 
 // GetConversion returns the latest wave.
 func (client *Client) GetConversion(ctx context.Context) (*ConversionReport, error) {
-	progress, err := callRoot(ctx, client, coordinator.GetWaveProgress, metadata.Empty{})
+	progress, err := callRoot(ctx, client, wave.GetProgress, metadata.Empty{})
 	if err != nil {
 		return nil, err
 	}
@@ -171,7 +171,7 @@ func (client *Client) WaitForConversion(ctx context.Context, started *Conversion
 		cohorts = slices.Collect(maps.Keys(started.Targets))
 	}
 	err := client.waitUntil(ctx, func() (string, error) {
-		progress, err := callRoot(ctx, client, coordinator.GetWaveProgress, metadata.Empty{})
+		progress, err := callRoot(ctx, client, wave.GetProgress, metadata.Empty{})
 		if err != nil {
 			return "", err
 		}
@@ -212,7 +212,7 @@ func (client *Client) WaitForConversion(ctx context.Context, started *Conversion
 // setWaveState returns once every tablet's leader has adopted the state, and has no conversion step in flight in a
 // cohort that the request has stopped and that is still stopped. An empty cohorts selects all of them.
 func (client *Client) setWaveState(ctx context.Context, state cluster.WaveState, cohorts []string) error {
-	if _, err := callRoot(ctx, client, coordinator.SetWaveState, coordinator.WaveStateRequest{State: state, Cohorts: cohorts}); err != nil {
+	if _, err := callRoot(ctx, client, wave.SetState, wave.StateRequest{State: state, Cohorts: cohorts}); err != nil {
 		return err
 	}
 	return client.waitForSummary(ctx, func(summary reporting.Summary) (string, error) {

@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/cluster"
-	"restripe/internal/control/coordinator"
+	"restripe/internal/control/coordinator/wave"
 	"restripe/internal/control/reporting"
 	"restripe/internal/metadata/volumemeta"
 )
@@ -17,7 +17,7 @@ func TestProgressCountsTrafficOfUncommittedVolumes(t *testing.T) {
 		measuredBytes int64
 		expected      float64
 	}{{cluster.WaveRunning, 40, 0.5}, {cluster.WaveRunning, 90, 0.99}, {cluster.WaveCancelled, 40, 0}, {cluster.WaveFinished, 40, 1}} {
-		progress := coordinator.WaveProgress{
+		progress := wave.Progress{
 			Wave: cluster.Wave{State: test.state}, Remaining: volumemeta.ConversionTotals{LogicalBytes: 120, Minimum: volumemeta.Traffic{NetworkBytes: 80}},
 		}
 		progress.Measured.Conversion.NetworkBytes = test.measuredBytes
@@ -26,7 +26,7 @@ func TestProgressCountsTrafficOfUncommittedVolumes(t *testing.T) {
 }
 
 func TestProgressOfAMergeWaitsForTheRetirements(t *testing.T) {
-	progress := coordinator.WaveProgress{
+	progress := wave.Progress{
 		Wave:      cluster.Wave{State: cluster.WaveRunning},
 		Converted: volumemeta.ConversionTotals{LogicalBytes: 120}, RetiringBytes: 90,
 	}

@@ -15,7 +15,8 @@ import (
 	"restripe/internal/base/errkind"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
-	"restripe/internal/control/coordinator"
+	"restripe/internal/control/coordinator/membership"
+	"restripe/internal/control/coordinator/protection"
 	"restripe/internal/metadata"
 	"restripe/internal/rpc"
 )
@@ -163,7 +164,7 @@ func (client *Client) registerFile(ctx context.Context, path string) (*IssueRepo
 		return report, nil
 	}
 	return report, credentials.RunUntilRevoked(ctx, func(ctx context.Context) error {
-		_, err := callRoot(ctx, holder, coordinator.RegisterCertificate, metadata.Empty{})
+		_, err := callRoot(ctx, holder, membership.RegisterCertificate, metadata.Empty{})
 		if errors.Is(err, errkind.Conflict) {
 			return nil
 		}
@@ -174,7 +175,7 @@ func (client *Client) registerFile(ctx context.Context, path string) (*IssueRepo
 // ListCertificates returns the certificates of the registered administrators, those of nodes, and the revoked ones.
 // It leaves out the administrators of an authority that the client no longer trusts.
 func (client *Client) ListCertificates(ctx context.Context) ([]CertificateReport, error) {
-	certificates, err := callRoot(ctx, client, coordinator.ListCertificates, metadata.Empty{})
+	certificates, err := callRoot(ctx, client, membership.ListCertificates, metadata.Empty{})
 	if err != nil {
 		return nil, err
 	}
@@ -228,12 +229,12 @@ func (client *Client) RevokeCertificates(
 	} else if len(reports) == 0 {
 		reports = append(reports, CertificateReport{Serial: serial})
 	}
-	request := coordinator.RevocationRequest{MayStopNodes: mayStopNodes}
+	request := membership.RevocationRequest{MayStopNodes: mayStopNodes}
 	for index := range reports {
 		reports[index].IsRevoked = true
 		request.Serials = append(request.Serials, reports[index].Serial)
 	}
-	if _, err := callRoot(ctx, client, coordinator.RevokeCertificates, request); err != nil {
+	if _, err := callRoot(ctx, client, membership.RevokeCertificates, request); err != nil {
 		return nil, err
 	}
 	return reports, client.waitForRevocations(ctx)
@@ -241,7 +242,7 @@ func (client *Client) RevokeCertificates(
 
 func (client *Client) waitForRevocations(ctx context.Context) error {
 	return client.waitUntil(ctx, func() (string, error) {
-		pendingIDs, err := callRoot(ctx, client, coordinator.ListPendingProtectionNodes, metadata.Empty{})
+		pendingIDs, err := callRoot(ctx, client, protection.ListPendingNodes, metadata.Empty{})
 		if err != nil {
 			return "", err
 		}

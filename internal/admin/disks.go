@@ -5,21 +5,22 @@ import (
 
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
-	"restripe/internal/control/coordinator"
+	"restripe/internal/control/coordinator/clusterstate"
+	"restripe/internal/control/coordinator/liveness"
 )
 
-func (status *Status) addDiskWarnings(clusterMap *cluster.Map, report coordinator.Report) {
+func (status *Status) addDiskWarnings(clusterMap *cluster.Map, report clusterstate.Report) {
 	for id, disk := range report.Disks {
 		if disk.IsSlow {
 			status.Warnings = append(status.Warnings, fmt.Sprintf("the disk of node %s is slow: its operations keep taking over %s, which delays repairs and conversions",
-				clusterMap.Nodes[id].Name, coordinator.SlowDiskCallDuration))
+				clusterMap.Nodes[id].Name, liveness.SlowDiskCallDuration))
 		}
 	}
 }
 
 // addDiskRefusals requires that the nodes have been added.
-func (status *Status) addDiskRefusals(disks map[topology.NodeID]coordinator.DiskReport) {
-	refusalsByID := map[string]coordinator.DiskRefusals{}
+func (status *Status) addDiskRefusals(disks map[topology.NodeID]liveness.DiskReport) {
+	refusalsByID := map[string]liveness.DiskRefusals{}
 	for id, disk := range disks {
 		refusalsByID[id.String()] = disk.Refusals
 	}

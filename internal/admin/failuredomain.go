@@ -10,7 +10,7 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
-	"restripe/internal/control/coordinator"
+	"restripe/internal/control/coordinator/protection"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
 	"restripe/internal/placement"
@@ -27,7 +27,7 @@ func (client *Client) GetFailureDomain(ctx context.Context) (placement.Domain, e
 
 // SetFailureDomain returns once a restore would keep domain.
 func (client *Client) SetFailureDomain(ctx context.Context, domain placement.Domain) error {
-	if _, err := callRoot(ctx, client, coordinator.SetFailureDomain, domain); err != nil {
+	if _, err := callRoot(ctx, client, protection.SetFailureDomain, domain); err != nil {
 		return err
 	}
 	return client.waitForProtectionRecords(ctx, nil)
@@ -37,7 +37,7 @@ func (client *Client) SetFailureDomain(ctx context.Context, domain placement.Dom
 // current cluster.ProtectionRecord. A restore reads a majority too.
 func (client *Client) waitForProtectionRecords(ctx context.Context, requiredIDs []topology.NodeID) error {
 	return client.waitUntil(ctx, func() (string, error) {
-		pendingIDs, err := callRoot(ctx, client, coordinator.ListPendingProtectionNodes, metadata.Empty{})
+		pendingIDs, err := callRoot(ctx, client, protection.ListPendingNodes, metadata.Empty{})
 		if err != nil || len(pendingIDs) == 0 {
 			return "", err
 		}

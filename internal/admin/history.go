@@ -4,15 +4,15 @@ import (
 	"context"
 
 	"restripe/internal/cluster"
-	"restripe/internal/control/coordinator"
+	"restripe/internal/control/coordinator/wave"
 )
 
 // ListConversions returns the reports of the latest limit waves, or of all that are kept if limit is 0.
 func (client *Client) ListConversions(ctx context.Context, limit int) (ConversionHistory, error) {
 	if limit == 0 {
-		limit = coordinator.MaxListedWaveCount
+		limit = wave.MaxListedCount
 	}
-	waves, err := callRoot(ctx, client, coordinator.ListWaves, limit)
+	waves, err := callRoot(ctx, client, wave.List, limit)
 	history := ConversionHistory{Waves: []*ConversionReport{}}
 	for index, progress := range waves {
 		isSuperseded := index > 0 && progress.Wave.IsActive()

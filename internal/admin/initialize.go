@@ -14,7 +14,8 @@ import (
 	"restripe/internal/cluster/access"
 	"restripe/internal/cluster/voterplan"
 	"restripe/internal/config"
-	"restripe/internal/control/coordinator"
+	"restripe/internal/control/coordinator/liveness"
+	"restripe/internal/control/coordinator/membership"
 	"restripe/internal/control/reporting"
 	"restripe/internal/metadata"
 	"restripe/internal/tablet"
@@ -61,7 +62,7 @@ func (client *Client) InitializeCluster(ctx context.Context, request InitRequest
 	if err != nil {
 		return err
 	}
-	initial := coordinator.InitializeRequest{
+	initial := membership.InitializeRequest{
 		Settings: request.Settings, FirstKey: firstKey, Ring: keyring.NewRing(masters),
 	}
 	draft := &cluster.Map{Config: cluster.Config{Settings: request.Settings}}
@@ -73,7 +74,7 @@ func (client *Client) InitializeCluster(ctx context.Context, request InitRequest
 			return err
 		}
 		if other, exists := draft.Nodes[reply.Info.ID]; exists && other.Address != reply.Info.Address {
-			return coordinator.ErrDuplicateNode.Errorf("seeds %s and %s have the same node ID: empty the directory that is a copy", other.Address, reply.Info.Address)
+			return membership.ErrDuplicateNode.Errorf("seeds %s and %s have the same node ID: empty the directory that is a copy", other.Address, reply.Info.Address)
 		}
 		initial.Nodes = append(initial.Nodes, reply.Info)
 		if reply.HasJoined {
@@ -95,7 +96,7 @@ func (client *Client) InitializeCluster(ctx context.Context, request InitRequest
 				return "", err
 			}
 		}
-		_, err := callRoot(ctx, client, coordinator.Initialize, initial)
+		_, err := callRoot(ctx, client, membership.Initialize, initial)
 		if joinedSeed == "" || !errors.Is(err, errkind.Unavailable) {
 			return "", err
 		}
@@ -110,11 +111,11 @@ func (client *Client) InitializeCluster(ctx context.Context, request InitRequest
 	})
 }
 
-func (client *Client) waitForSeed(ctx context.Context, address string) (reply coordinator.ProbeReply, err error) {
+func (client *Client) waitForSeed(ctx context.Context, address string) (reply liveness.ProbeReply, err error) {
 	err = client.waitUntil(ctx, func() (string, error) {
 		probeCtx, cancel := context.WithTimeout(ctx, probeTimeout)
 		defer cancel()
-		reply, err = coordinator.ProbeNode.Call(probeCtx, client.cluster.RPC, topology.Peer{Address: address}, coordinator.ProbeRequest{})
+		reply, err = liveness.ProbeNode.Call(probeCtx, client.cluster.RPC, topology.Peer{Address: address}, liveness.ProbeRequest{})
 		return "", err
 	})
 	if err != nil {
@@ -129,7 +130,7 @@ func (client *Client) waitForSeed(ctx context.Context, address string) (reply co
 // WaitUntilReady waits until the named nodes are up in the map and every tablet serves.
 func (client *Client) WaitUntilReady(ctx context.Context, nodeNames []string) error {
 	return client.waitUntil(ctx, func() (string, error) {
-		if _, err := callRoot(ctx, client, coordinator.CheckNodes, 0); err != nil {
+		if _, err := callRoot(ctx, client, liveness.CheckNodes, 0); err != nil {
 			return "", err
 		}
 		clusterMap, err := client.cluster.SyncMap(ctx)

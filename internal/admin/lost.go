@@ -12,7 +12,7 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/audit"
-	"restripe/internal/control/coordinator"
+	"restripe/internal/control/coordinator/clusterstate"
 	"restripe/internal/rpc"
 	"restripe/internal/tablet"
 )
@@ -75,7 +75,7 @@ func (client *Client) DeclareLost(ctx context.Context, declaration tablet.LossDe
 			return nil, errkind.NotFound.Errorf("no node has the address %s", address)
 		}
 	}
-	if _, err := callRoot(ctx, client, coordinator.GetReport, 0); err != nil {
+	if _, err := callRoot(ctx, client, clusterstate.GetReport, 0); err != nil {
 		return nil, broadcast.explainOutage(err)
 	}
 	return &broadcast.report, nil

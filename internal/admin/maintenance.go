@@ -13,6 +13,8 @@ import (
 
 	"restripe/internal/control/collector"
 	"restripe/internal/control/coordinator"
+	"restripe/internal/control/coordinator/clusterstate"
+	"restripe/internal/control/coordinator/sweep"
 	"restripe/internal/control/reporting"
 	"restripe/internal/metadata"
 	"restripe/internal/metadata/suspension"
@@ -84,7 +86,7 @@ func (client *Client) requestCollection(ctx context.Context, work coordinator.Wo
 		case summary.CleanupCount > 0:
 			return "shard files are being deleted", nil
 		}
-		nodeCount, err := callRoot(ctx, client, coordinator.CountPendingSweeps, collectionEpoch)
+		nodeCount, err := callRoot(ctx, client, sweep.CountPending, collectionEpoch)
 		if nodeCount == 0 {
 			return "", err
 		}
@@ -152,7 +154,7 @@ func (client *Client) CheckErasure(ctx context.Context) error {
 		return errors.New("the quarantine was released during the collection, so deleted bytes may remain: repeat the command")
 	}
 	err = client.waitForSummary(ctx, func(summary reporting.Summary) (string, error) {
-		hasKeptCopies, err := callRoot(ctx, client, coordinator.HasKeptCopies, metadata.Empty{})
+		hasKeptCopies, err := callRoot(ctx, client, sweep.HasKeptCopies, metadata.Empty{})
 		if err != nil || !summary.HasFailedDeletions && !hasKeptCopies {
 			return "", err
 		}
@@ -162,7 +164,7 @@ func (client *Client) CheckErasure(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	failures, err := callRoot(ctx, client, coordinator.ListAbandonedSweeps, metadata.Empty{})
+	failures, err := callRoot(ctx, client, sweep.ListAbandoned, metadata.Empty{})
 	if len(failures) == 0 {
 		return err
 	}
@@ -184,7 +186,7 @@ func (client *Client) CheckDeletions(ctx context.Context) error {
 
 // describeFailedDeletions returns "" unless the deletions or the sweeps of some node keep failing.
 func (client *Client) describeFailedDeletions(ctx context.Context) (string, error) {
-	report, err := callRoot(ctx, client, coordinator.GetReport, time.Minute)
+	report, err := callRoot(ctx, client, clusterstate.GetReport, time.Minute)
 	if err != nil {
 		return "", err
 	}
@@ -193,7 +195,7 @@ func (client *Client) describeFailedDeletions(ctx context.Context) (string, erro
 			return membership.DeletionFailure, nil
 		}
 	}
-	failures, err := callRoot(ctx, client, coordinator.ListAbandonedSweeps, metadata.Empty{})
+	failures, err := callRoot(ctx, client, sweep.ListAbandoned, metadata.Empty{})
 	if len(failures) == 0 {
 		return "", err
 	}

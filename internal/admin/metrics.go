@@ -10,7 +10,7 @@ import (
 	"restripe/internal/base/errkind"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
-	"restripe/internal/control/coordinator"
+	"restripe/internal/control/coordinator/clusterstate"
 	"restripe/internal/rpc"
 	"restripe/internal/telemetry"
 )
@@ -67,7 +67,9 @@ func (client *Client) CollectReadLatencies(ctx context.Context) map[string]telem
 
 // GetRecentStatus is GetStatus for a caller that polls: a large cluster answers from probes that are up to maxAge old.
 func (client *Client) GetRecentStatus(ctx context.Context, maxAge time.Duration) (*Status, error) {
-	return client.buildStatus(ctx, func() (coordinator.Report, error) { return callRoot(ctx, client, coordinator.GetStatusReport, maxAge) })
+	return client.buildStatus(ctx, func() (clusterstate.Report, error) {
+		return callRoot(ctx, client, clusterstate.GetStatusReport, maxAge)
+	})
 }
 
 // SumConversionCaps returns the bytes per second that the storage nodes of a wave's cohorts may send for it, by the cached map.

@@ -10,13 +10,13 @@ import (
 	"restripe/internal/cluster"
 	"restripe/internal/config"
 	"restripe/internal/control/allocator"
-	"restripe/internal/control/coordinator"
+	"restripe/internal/control/coordinator/clusterstate"
 	"restripe/internal/tablet"
 )
 
 // listOutages returns a line for each reason why clients are refused although no data need be lost. It applies the
 // checks of the write path itself, so that the two cannot disagree. The result is never nil.
-func listOutages(clusterMap *cluster.Map, report coordinator.Report) []string {
+func listOutages(clusterMap *cluster.Map, report clusterstate.Report) []string {
 	outages := []string{}
 	gateways := clusterMap.ListNodes(func(node cluster.Node) bool {
 		return node.HasRole(config.RoleGateway) && node.State == cluster.NodeUp && !node.IsInMaintenance()

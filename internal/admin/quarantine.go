@@ -8,7 +8,7 @@ import (
 	"restripe/internal/base/errkind"
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/redundancy"
-	"restripe/internal/control/coordinator"
+	"restripe/internal/control/coordinator/membership"
 	"restripe/internal/control/reporting"
 	"restripe/internal/storage/shardclient"
 	"restripe/internal/storage/shardstore"
@@ -24,18 +24,18 @@ const resumedQuarantineWarning = "the quarantine has resumed, because a storage 
 // ReleaseQuarantine lets garbage collection delete what the restored metadata does not list. It refuses while an object is
 // unreadable and the restore may have missed shard files, because that object may need them and the quarantined ones.
 func (client *Client) ReleaseQuarantine(ctx context.Context) error {
-	return client.sendRelease(ctx, func(clusterMap *cluster.Map) (coordinator.ReleaseRequest, error) {
+	return client.sendRelease(ctx, func(clusterMap *cluster.Map) (membership.ReleaseRequest, error) {
 		return client.checkRelease(ctx, clusterMap)
 	})
 }
 
 // ForceQuarantineRelease is ReleaseQuarantine without its check.
 func (client *Client) ForceQuarantineRelease(ctx context.Context) error {
-	return client.sendRelease(ctx, func(*cluster.Map) (coordinator.ReleaseRequest, error) { return coordinator.ReleaseRequest{}, nil })
+	return client.sendRelease(ctx, func(*cluster.Map) (membership.ReleaseRequest, error) { return membership.ReleaseRequest{}, nil })
 }
 
 // sendRelease repeats newRequest and the release while the cluster is unavailable, as it is in an election.
-func (client *Client) sendRelease(ctx context.Context, newRequest func(*cluster.Map) (coordinator.ReleaseRequest, error)) error {
+func (client *Client) sendRelease(ctx context.Context, newRequest func(*cluster.Map) (membership.ReleaseRequest, error)) error {
 	// A retry before the first map could outlast a restore, and release a quarantine that has begun after the command.
 	if client.cluster.GetMap().Version == 0 {
 		if _, err := client.cluster.SyncMap(ctx); err != nil {
@@ -53,14 +53,14 @@ func (client *Client) sendRelease(ctx context.Context, newRequest func(*cluster.
 			return "", err
 		}
 		hasSentRequest = true
-		_, err = callRoot(ctx, client, coordinator.ReleaseQuarantine, request)
+		_, err = callRoot(ctx, client, membership.ReleaseQuarantine, request)
 		return "", err
 	})
 }
 
-func (client *Client) checkRelease(ctx context.Context, clusterMap *cluster.Map) (request coordinator.ReleaseRequest, err error) {
+func (client *Client) checkRelease(ctx context.Context, clusterMap *cluster.Map) (request membership.ReleaseRequest, err error) {
 	if !clusterMap.Restore.HasQuarantine {
-		return coordinator.ReleaseRequest{HasSeenNoQuarantine: true}, nil
+		return membership.ReleaseRequest{HasSeenNoQuarantine: true}, nil
 	}
 	if clusterMap.Restore.HasLostMoves {
 		return request, errkind.Conflict.Errorf("the release is refused: %s; or give them up with --abandon-unreadable", lostMovesProblem)

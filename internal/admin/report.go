@@ -5,7 +5,8 @@ import (
 
 	"restripe/internal/base/timewindow"
 	"restripe/internal/cluster"
-	"restripe/internal/control/coordinator"
+	"restripe/internal/control/coordinator/liveness"
+	"restripe/internal/control/coordinator/wave"
 	"restripe/internal/control/ranges"
 	"restripe/internal/control/reporting"
 	"restripe/internal/erasure"
@@ -150,7 +151,7 @@ type NodeStatus struct {
 	// IsLowOnMetadataSpace means that the disk of the node's tablet replicas is low on space.
 	IsLowOnMetadataSpace bool `json:"low_on_metadata_space,omitempty"`
 	// DiskRefusals is zero unless a disk refuses new files or writes although bytes are free.
-	DiskRefusals coordinator.DiskRefusals `json:"disk_refusals,omitzero"`
+	DiskRefusals liveness.DiskRefusals `json:"disk_refusals,omitzero"`
 	// HasInvalidCertificate means that the gateway's S3 certificate has expired or is not valid yet.
 	HasInvalidCertificate bool `json:"invalid_certificate,omitempty"`
 	// LacksMasterKey means that the gateway's master key file cannot open the cluster's keys.
@@ -246,7 +247,7 @@ type ConversionReport struct {
 	// Measured is counted at the sockets and files of the storage nodes, retries included.
 	Measured volumemeta.Traffic `json:"measured"`
 	// PerNode compares the busiest node's part of Measured with the mean.
-	PerNode coordinator.NodeLoad `json:"per_node"`
+	PerNode wave.NodeLoad `json:"per_node"`
 	// Minimum is the planner's cost of LogicalBytes in the cluster's parity basis.
 	Minimum     volumemeta.Traffic `json:"minimum"`
 	FullRewrite volumemeta.Traffic `json:"full_rewrite"`

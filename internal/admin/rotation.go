@@ -13,7 +13,7 @@ import (
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/audit"
 	"restripe/internal/config"
-	"restripe/internal/control/coordinator"
+	"restripe/internal/control/coordinator/membership"
 	"restripe/internal/metadata"
 	"restripe/internal/rpc"
 )
@@ -163,7 +163,7 @@ func (client *Client) waitForCredentials(
 				ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 				defer cancel()
 				peer := node.GetPeer()
-				description, err := coordinator.DescribeCredentials.Call(ctx, client.cluster.RPC, peer, metadata.Empty{})
+				description, err := membership.DescribeCredentials.Call(ctx, client.cluster.RPC, peer, metadata.Empty{})
 				if err == nil && isReady(description) {
 					readyIncarnations.Store(node.Incarnation, nil)
 				}

@@ -10,7 +10,7 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
-	"restripe/internal/control/coordinator"
+	"restripe/internal/control/coordinator/clusterstate"
 	"restripe/internal/control/replicaset"
 	"restripe/internal/metadata"
 	"restripe/internal/tablet"
@@ -20,7 +20,7 @@ import (
 type statusScenario struct {
 	// The first downCount nodes are down, the next silentCount are silent, and the next laggingCount are not current.
 	downCount, silentCount, laggingCount int
-	stale                                *coordinator.StaleTablet
+	stale                                *clusterstate.StaleTablet
 	failure                              string
 	dataTolerance                        int
 }
@@ -28,7 +28,7 @@ type statusScenario struct {
 func (scenario statusScenario) buildStatus() *Status {
 	delta := cluster.Delta{Version: 1, Config: &cluster.Config{Settings: metadata.NewDefaultSettings()}}
 	delta.Config.Settings.TabletCount = 0
-	report := coordinator.Report{TabletFailures: map[tablet.ID]string{1: scenario.failure}}
+	report := clusterstate.Report{TabletFailures: map[tablet.ID]string{1: scenario.failure}}
 	report.Totals.LogicalBytes = 100
 	report.Totals.LogicalBytesByFaultTolerance = map[int]int64{scenario.dataTolerance: 100}
 	entry, membership := cluster.Tablet{ID: 1}, replicaset.Membership{Tablet: 1, Leader: 12}
@@ -50,7 +50,7 @@ func (scenario statusScenario) buildStatus() *Status {
 	}
 	delta.Tablets = []cluster.Tablet{entry}
 	if scenario.stale != nil {
-		report.StaleTablets = []coordinator.StaleTablet{*scenario.stale}
+		report.StaleTablets = []clusterstate.StaleTablet{*scenario.stale}
 	}
 	if scenario.stale == nil || scenario.stale.HasAnswered {
 		report.Memberships = []replicaset.Membership{membership}
@@ -59,8 +59,8 @@ func (scenario statusScenario) buildStatus() *Status {
 }
 
 func TestStatusDistinguishesUnknownFromOutage(t *testing.T) {
-	late := &coordinator.StaleTablet{ID: 1, Age: time.Minute}
-	outdated := &coordinator.StaleTablet{ID: 1, Age: time.Minute, HasAnswered: true}
+	late := &clusterstate.StaleTablet{ID: 1, Age: time.Minute}
+	outdated := &clusterstate.StaleTablet{ID: 1, Age: time.Minute, HasAnswered: true}
 	for name, test := range map[string]struct {
 		scenario          statusScenario
 		expectedHealth    Health
@@ -93,7 +93,7 @@ func TestStatusDistinguishesUnknownFromOutage(t *testing.T) {
 }
 
 func TestLastKnownUnreadableDataIsNoCurrentOutage(t *testing.T) {
-	status := statusScenario{stale: &coordinator.StaleTablet{ID: 1}, dataTolerance: -1}.buildStatus()
+	status := statusScenario{stale: &clusterstate.StaleTablet{ID: 1}, dataTolerance: -1}.buildStatus()
 	require.Equal(t, HealthUnknown, status.Health)
 	require.Equal(t, -1, status.MinFaultTolerance)
 	require.False(t, status.IsFaultToleranceKnown)

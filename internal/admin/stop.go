@@ -13,7 +13,8 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
-	"restripe/internal/control/coordinator"
+	"restripe/internal/control/coordinator/clusterstate"
+	"restripe/internal/control/coordinator/liveness"
 	"restripe/internal/control/replicaset"
 	"restripe/internal/control/reporting"
 	"restripe/internal/tablet"
@@ -67,10 +68,10 @@ func (client *Client) CheckStop(ctx context.Context, selector cluster.NodeSelect
 
 // listSilentNodes returns the nodes that are up in the map, and answer none of up to maxProbeCount probes.
 func (client *Client) listSilentNodes(ctx context.Context) ([]topology.NodeID, error) {
-	silent, err := callRoot(ctx, client, coordinator.CheckNodes, 0)
+	silent, err := callRoot(ctx, client, liveness.CheckNodes, 0)
 	for probeCount := 1; probeCount < maxProbeCount && err == nil && len(silent) > 0; probeCount++ {
 		var latest []topology.NodeID
-		latest, err = callRoot(ctx, client, coordinator.CheckNodes, 0)
+		latest, err = callRoot(ctx, client, liveness.CheckNodes, 0)
 		silent = slices.DeleteFunc(silent, func(id topology.NodeID) bool { return !slices.Contains(latest, id) })
 	}
 	return silent, err
@@ -97,7 +98,7 @@ func (client *Client) checkStop(ctx context.Context, selected selection) (*StopR
 		return nil, err
 	}
 	// A reply from before startedAt may be that of a process whose node is up again with an empty disk.
-	health, err := callRoot(ctx, client, coordinator.GetReport, time.Since(startedAt))
+	health, err := callRoot(ctx, client, clusterstate.GetReport, time.Since(startedAt))
 	if err != nil {
 		return nil, err
 	}

@@ -13,7 +13,8 @@ import (
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster/mapclient"
-	"restripe/internal/control/coordinator"
+	"restripe/internal/control/coordinator/clusterstate"
+	"restripe/internal/control/coordinator/liveness"
 	"restripe/internal/metadata"
 	"restripe/internal/rpc/rpctest"
 	"restripe/internal/tablet"
@@ -36,12 +37,12 @@ func TestStopCheckAcceptsNoReplyFromBeforeItsStart(t *testing.T) {
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, host.Close()) })
 	var oldestReplyTime atomic.Pointer[time.Time]
-	coordinator.CheckNodes.Handle(host, func(context.Context, *tablet.Leader, tablet.RequestID, time.Duration) ([]topology.NodeID, error) {
+	liveness.CheckNodes.Handle(host, func(context.Context, *tablet.Leader, tablet.RequestID, time.Duration) ([]topology.NodeID, error) {
 		return nil, nil
 	})
-	coordinator.GetReport.Handle(host, func(_ context.Context, _ *tablet.Leader, _ tablet.RequestID, maxAge time.Duration) (coordinator.Report, error) {
+	clusterstate.GetReport.Handle(host, func(_ context.Context, _ *tablet.Leader, _ tablet.RequestID, maxAge time.Duration) (clusterstate.Report, error) {
 		oldestReplyTime.Store(new(time.Now().Add(-maxAge)))
-		return coordinator.Report{}, errkind.Invalid.Errorf("the test root has no report")
+		return clusterstate.Report{}, errkind.Invalid.Errorf("the test root has no report")
 	})
 	members := []topology.Peer{endpoint.Peer}
 	require.NoError(t, tablet.Bootstrap(t.Context(), endpoint.Client, metadata.RootTablet, members))

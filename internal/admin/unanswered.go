@@ -8,7 +8,7 @@ import (
 
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
-	"restripe/internal/control/coordinator"
+	"restripe/internal/control/coordinator/clusterstate"
 	"restripe/internal/tablet"
 )
 
@@ -31,7 +31,7 @@ func (status *Status) addUnknown(format string, arguments ...any) {
 }
 
 // addReportGaps describes everything that report could not confirm.
-func (status *Status) addReportGaps(presence nodePresence, report coordinator.Report) {
+func (status *Status) addReportGaps(presence nodePresence, report clusterstate.Report) {
 	var lateTablets, silentNames []string
 	outdatedCount := 0
 	status.StaleTabletCount = len(report.StaleTablets)

@@ -11,7 +11,8 @@ import (
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/mapclient"
 	"restripe/internal/cluster/reconfig"
-	"restripe/internal/control/coordinator"
+	"restripe/internal/control/coordinator/liveness"
+	"restripe/internal/control/coordinator/protection"
 	"restripe/internal/metadata"
 	"restripe/internal/rpc"
 )
@@ -60,7 +61,7 @@ type RefusedNode struct {
 	Reason string    `json:"reason"`
 }
 
-func newUpgradeStatus(clusterMap *cluster.Map, refusals []coordinator.Refusal) *UpgradeStatus {
+func newUpgradeStatus(clusterMap *cluster.Map, refusals []protection.Refusal) *UpgradeStatus {
 	levels := clusterMap.GetLevels()
 	availableLevel, laggards := reconfig.PlanFinalization(clusterMap)
 	status := &UpgradeStatus{
@@ -120,10 +121,10 @@ func (status *Status) addUpgrade(upgrade *UpgradeStatus) {
 
 // GetUpgradeStatus probes every node first, so that it includes the latest restarts.
 func (client *Client) GetUpgradeStatus(ctx context.Context) (*UpgradeStatus, error) {
-	if _, err := callRoot(ctx, client, coordinator.CheckNodes, 0); err != nil {
+	if _, err := callRoot(ctx, client, liveness.CheckNodes, 0); err != nil {
 		return nil, err
 	}
-	refusals, err := callRoot(ctx, client, coordinator.ListRefusals, metadata.Empty{})
+	refusals, err := callRoot(ctx, client, protection.ListRefusals, metadata.Empty{})
 	if err != nil {
 		return nil, err
 	}
@@ -147,7 +148,7 @@ func (client *Client) FinalizeUpgrade(ctx context.Context) (*UpgradeStatus, erro
 				"this binary does not support format level %d: run the command with the new release",
 				status.AvailableLevel)
 		}
-		if _, err := callRoot(ctx, client, coordinator.FinalizeUpgrade, metadata.Empty{}); err != nil {
+		if _, err := callRoot(ctx, client, protection.FinalizeUpgrade, metadata.Empty{}); err != nil {
 			return nil, err
 		}
 	}
@@ -163,7 +164,7 @@ func (client *Client) describePendingLevel(ctx context.Context) (string, error) 
 	if err != nil {
 		return "", err
 	}
-	pendingIDs, err := callRoot(ctx, client, coordinator.ListPendingProtectionNodes, metadata.Empty{})
+	pendingIDs, err := callRoot(ctx, client, protection.ListPendingNodes, metadata.Empty{})
 	if err != nil {
 		return "", err
 	}

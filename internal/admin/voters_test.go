@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/control/coordinator"
+	"restripe/internal/control/coordinator/clusterstate"
 	"restripe/internal/control/replicaset"
 	"restripe/internal/tablet"
 )
@@ -17,7 +17,7 @@ func TestStatusWarnsOfTabletThatOneRackCanStop(t *testing.T) {
 		for _, node := range clusterMap.Nodes {
 			membership.Members = append(membership.Members, tablet.Member{Peer: node.GetPeer(), IsVoter: true, IsCurrent: true})
 		}
-		warnings := newStatus(clusterMap, coordinator.Report{Memberships: []replicaset.Membership{membership}}).Warnings
+		warnings := newStatus(clusterMap, clusterstate.Report{Memberships: []replicaset.Membership{membership}}).Warnings
 		require.Equal(t, isExpected, strings.Contains(joinReasons(warnings), "the metadata of 1 tablet would not survive the loss of a rack"), racks)
 	}
 }

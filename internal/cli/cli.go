@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"restripe/internal/control/coordinator"
+	"restripe/internal/control/coordinator/membership"
 )
 
 // removedNodeExitCode tells a supervisor that a restart of the server would fail too.
@@ -33,7 +33,7 @@ func RunCommand(ctx context.Context, arguments []string, stdout, stderr io.Write
 	root.SetErr(stderr)
 	if err := root.ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(stderr, "restripe:", strings.ReplaceAll(strings.TrimSpace(err.Error()), "\n", "; "))
-		if coordinator.IsFinalRefusal(err) {
+		if membership.IsFinalRefusal(err) {
 			return removedNodeExitCode
 		}
 		return 1

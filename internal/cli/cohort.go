@@ -14,7 +14,7 @@ import (
 	"restripe/internal/admin"
 	"restripe/internal/admin/drivestats"
 	"restripe/internal/cli/display"
-	"restripe/internal/control/coordinator"
+	"restripe/internal/control/coordinator/advice"
 	"restripe/internal/control/durability"
 )
 
@@ -122,9 +122,9 @@ func (options *importFlags) runImport(ctx context.Context, command *cobra.Comman
 			return err
 		}
 	}
-	request := coordinator.ImportRequest{Cohorts: map[string]coordinator.ModelHistories{}, ShouldReplace: options.shouldReplace}
+	request := advice.ImportRequest{Cohorts: map[string]advice.ModelHistories{}, ShouldReplace: options.shouldReplace}
 	for cohort, cohortModels := range models {
-		request.Cohorts[cohort] = coordinator.ModelHistories{}
+		request.Cohorts[cohort] = advice.ModelHistories{}
 		for _, model := range cohortModels {
 			if request.Cohorts[cohort][model], err = collector.GetHistory(model); err != nil {
 				return err

@@ -9,7 +9,7 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/mapclient"
-	"restripe/internal/control/coordinator"
+	"restripe/internal/control/coordinator/liveness"
 )
 
 const seedProbeInterval = time.Second
@@ -42,7 +42,7 @@ func (resolver *addressResolver) identifySeeds(ctx context.Context) {
 			_, isIdentified := resolver.identities.Load(seed.Address)
 			return isIdentified
 		})
-		for peer, reply := range callPeers(ctx, resolver.cluster.RPC, unidentified, coordinator.ProbeNode, coordinator.ProbeRequest{}) {
+		for peer, reply := range callPeers(ctx, resolver.cluster.RPC, unidentified, liveness.ProbeNode, liveness.ProbeRequest{}) {
 			resolver.identities.Store(peer.Address, reply.Info)
 		}
 		return nil

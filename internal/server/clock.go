@@ -9,7 +9,7 @@ import (
 	"restripe/internal/base/clock"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
-	"restripe/internal/control/coordinator"
+	"restripe/internal/control/coordinator/liveness"
 )
 
 // maxAnnouncedWitnessCount is the number of announced nodes, the latest ones, that a server without a map asks for their machines.
@@ -56,7 +56,7 @@ func (node *process) findMachineWitnesses(ctx context.Context) map[clock.Machine
 	client := node.newRPCClient()
 	defer client.Close()
 	witnesses := map[clock.MachineID]topology.Peer{}
-	for peer, reply := range callPeers(ctx, client, peers, coordinator.ProbeNode, coordinator.ProbeRequest{}) {
+	for peer, reply := range callPeers(ctx, client, peers, liveness.ProbeNode, liveness.ProbeRequest{}) {
 		witnesses[reply.Info.Machine] = topology.Peer{ID: reply.Info.ID, Address: peer.Address}
 	}
 	return witnesses

@@ -11,7 +11,7 @@ import (
 	"restripe/internal/base/clock"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster/mapclient"
-	"restripe/internal/control/coordinator"
+	"restripe/internal/control/coordinator/liveness"
 	"restripe/internal/rpc"
 	"restripe/internal/rpc/rpctest"
 )
@@ -21,7 +21,7 @@ func TestServerWithoutAMapFindsOtherMachines(t *testing.T) {
 	credentials, expected := rpctest.NewCredentials(t), map[clock.MachineID]topology.Peer{}
 	for machine := clock.MachineID(1); machine <= 3; machine++ {
 		endpoint := rpctest.StartEndpoint(t, credentials, topology.Peer{ID: topology.NodeID(machine)})
-		coordinator.ProbeNode.Handle(endpoint.Server, func(context.Context, coordinator.ProbeRequest) (reply coordinator.ProbeReply, err error) {
+		liveness.ProbeNode.Handle(endpoint.Server, func(context.Context, liveness.ProbeRequest) (reply liveness.ProbeReply, err error) {
 			reply.Info.ID, reply.Info.Machine = endpoint.Peer.ID, machine
 			return reply, nil
 		})

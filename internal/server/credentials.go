@@ -3,14 +3,14 @@ package server
 import (
 	"context"
 
-	"restripe/internal/control/coordinator"
+	"restripe/internal/control/coordinator/membership"
 	"restripe/internal/metadata"
 	"restripe/internal/rpc"
 )
 
 func (node *process) startCredentialTasks(ctx context.Context) {
 	credentials := node.cluster.RPC.GetCredentials()
-	coordinator.DescribeCredentials.Handle(node.server, func(context.Context, metadata.Empty) (rpc.Description, error) {
+	membership.DescribeCredentials.Handle(node.server, func(context.Context, metadata.Empty) (rpc.Description, error) {
 		return credentials.Describe(), nil
 	})
 	node.startTask(ctx, func(ctx context.Context) { credentials.WatchFile(ctx, node.settings.CredentialsFile) })
@@ -37,7 +37,7 @@ func (node *agent) registerUnlessRevoked(ctx context.Context, state *registratio
 	if !credentials.IsRevoked() {
 		return credentials.ExplainOutage(err)
 	}
-	return coordinator.ErrNodeRemoved.Errorf(
+	return membership.ErrNodeRemoved.Errorf(
 		"node %s has been removed from the cluster, or its certificate %s revoked: "+
 			"run `restripe credentials reissue` on its file, and after a removal empty its directory to join as a new node",
 		node.info.Name, credentials.GetSerial())

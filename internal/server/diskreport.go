@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"restripe/internal/base/clock"
-	"restripe/internal/control/coordinator"
+	"restripe/internal/control/coordinator/liveness"
 	"restripe/internal/storage/shardstore"
 )
 
@@ -21,7 +21,7 @@ func (node *agent) watchDiskLatency(ctx context.Context) {
 	slowShare := 0.0
 	for clock.Sleep(ctx, diskSampleInterval) == nil {
 		slowShare -= slowShare / diskSampleCount
-		if node.store.GetOldestCallAge() >= coordinator.SlowDiskCallDuration {
+		if node.store.GetOldestCallAge() >= liveness.SlowDiskCallDuration {
 			slowShare += 1.0 / diskSampleCount
 		}
 		node.hasSlowDisk.Store(slowShare > maxSlowShare)
@@ -29,7 +29,7 @@ func (node *agent) watchDiskLatency(ctx context.Context) {
 }
 
 // addStoreRefusals reports a shard disk that refuses writes as full, so that placement avoids it.
-func addStoreRefusals(reply *coordinator.ProbeReply, refusals shardstore.Refusals) {
+func addStoreRefusals(reply *liveness.ProbeReply, refusals shardstore.Refusals) {
 	reply.Disk.Refusals.Shards = describeRefusal(refusals.Shards)
 	reply.Disk.Refusals.Journal = describeRefusal(refusals.Journal)
 	if refusals.Shards != nil {

@@ -13,7 +13,7 @@ import (
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/mapclient"
 	"restripe/internal/cluster/voterplan"
-	"restripe/internal/control/coordinator"
+	"restripe/internal/control/coordinator/mapstore"
 	"restripe/internal/metadata"
 	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/rpc"
@@ -110,7 +110,7 @@ func (records *membershipRecords) readFirstMap(ctx context.Context) {
 // confirmRootMembership polls the witnesses until they have confirmed the root's members, there is a map, or ctx ends.
 // It fails if a witness has seen a restore that host has missed.
 func (node *process) confirmRootMembership(ctx context.Context, host *tablet.Host, records *membershipRecords) error {
-	storedMap, appliedIndex := coordinator.ReadStoredMap(host)
+	storedMap, appliedIndex := mapstore.ReadStoredMap(host)
 	if storedMap == nil {
 		records.setRootResult(tablet.Membership{}, nil)
 		return nil

@@ -12,7 +12,8 @@ import (
 	"restripe/internal/base/statefile"
 	"restripe/internal/cluster/mapclient"
 	"restripe/internal/config"
-	"restripe/internal/control/coordinator"
+	"restripe/internal/control/coordinator/liveness"
+	"restripe/internal/control/coordinator/protection"
 	"restripe/internal/metadata"
 	"restripe/internal/rpc"
 )
@@ -46,7 +47,7 @@ type releaseChecker struct {
 
 func newReleaseChecker(client *rpc.Client, settings config.Server) releaseChecker {
 	isSelf := func(address string) bool { return address == settings.Address }
-	seeds := slices.DeleteFunc(coordinator.RankSeeds(settings.Address, settings.Seeds), isSelf)
+	seeds := slices.DeleteFunc(liveness.RankSeeds(settings.Address, settings.Seeds), isSelf)
 	return releaseChecker{client: client, seeds: seeds, nodeName: settings.Name}
 }
 
@@ -89,8 +90,8 @@ func (node *agent) reportRefusal(ctx context.Context, caller *rpc.Caller, greeti
 	}
 	ctx, cancel := context.WithTimeout(ctx, refusalTimeout)
 	defer cancel()
-	refusal := coordinator.Refusal{NodeName: greeting.NodeName, Release: greeting.Release}
-	if _, err := coordinator.RecordRefusal.Call(ctx, node.cluster.Router, metadata.RootTablet, refusal); err != nil {
+	refusal := protection.Refusal{NodeName: greeting.NodeName, Release: greeting.Release}
+	if _, err := protection.RecordRefusal.Call(ctx, node.cluster.Router, metadata.RootTablet, refusal); err != nil {
 		slog.Warn("failed to record a refused node", "node", greeting.NodeName, "reason", refusalErr, "error", err)
 	}
 }

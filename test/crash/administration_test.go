@@ -21,7 +21,8 @@ import (
 	"restripe/internal/cluster/access"
 	"restripe/internal/cluster/audit"
 	"restripe/internal/config"
-	"restripe/internal/control/coordinator"
+	"restripe/internal/control/coordinator/liveness"
+	"restripe/internal/control/coordinator/membership"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
 	"restripe/internal/rpc"
@@ -57,9 +58,9 @@ func (c *testCluster) openRPCClient(credentialsFile string) *rpc.Client {
 }
 
 func (c *testCluster) sendProbe(
-	client *rpc.Client, node *testNode, request coordinator.ProbeRequest,
-) (coordinator.ProbeReply, error) {
-	return coordinator.ProbeNode.Call(c.ctx, client, topology.Peer{Address: node.settings.Address}, request)
+	client *rpc.Client, node *testNode, request liveness.ProbeRequest,
+) (liveness.ProbeReply, error) {
+	return liveness.ProbeNode.Call(c.ctx, client, topology.Peer{Address: node.settings.Address}, request)
 }
 
 func TestRolesLimitAdministratorsAndNodes(t *testing.T) {
@@ -85,7 +86,7 @@ func TestRolesLimitAdministratorsAndNodes(t *testing.T) {
 		}, {
 			client.Scrub(c.ctx, false), getError(client.BackUpMetadata(c.ctx, filepath.Join(t.TempDir(), "backup"))),
 			getError(client.RevokeCertificates(c.ctx, "123456789012345678901234567890", false)),
-			getError(c.sendProbe(c.openRPCClient(path), node, coordinator.ProbeRequest{})),
+			getError(c.sendProbe(c.openRPCClient(path), node, liveness.ProbeRequest{})),
 		}}
 		for requiredIndex, errs := range errorsByRole {
 			for callIndex, err := range errs {
@@ -101,7 +102,7 @@ func TestRolesLimitAdministratorsAndNodes(t *testing.T) {
 	forged := c.syncMap().GetRootRecord()
 	forged.Membership.Index += 1000
 	storageClient := c.openRPCClient(c.storageNodes[1].settings.CredentialsFile)
-	reply, err := c.sendProbe(storageClient, node, coordinator.ProbeRequest{Root: &forged})
+	reply, err := c.sendProbe(storageClient, node, liveness.ProbeRequest{Root: &forged})
 	require.NoError(t, err)
 	require.NotEqual(t, forged.GetVersion(), reply.RootVersion, "a storage node has set the record of the root")
 }
@@ -120,7 +121,7 @@ func TestCertificateOfRemovedNodeReadsNoShard(t *testing.T) {
 	require.ErrorIs(t, err, rpc.ErrRevoked)
 
 	removed.startServer()
-	require.ErrorIs(t, <-removed.exited, coordinator.ErrNodeRemoved)
+	require.ErrorIs(t, <-removed.exited, membership.ErrNodeRemoved)
 	removed.cancel = nil
 }
 
@@ -128,7 +129,7 @@ func TestRevocationReachesEveryNodeAndSurvivesRestore(t *testing.T) {
 	c := startCluster(t, newClusterOptions(erasure.Nested, narrowProfile))
 	leaked := c.openRPCClient(c.issueAdministrator("leaked", config.RoleAdmin))
 	for _, node := range c.listNodes() {
-		_, err := c.sendProbe(leaked, node, coordinator.ProbeRequest{})
+		_, err := c.sendProbe(leaked, node, liveness.ProbeRequest{})
 		require.NoError(t, err)
 	}
 	directory, absent := c.backUpMetadata(), c.storageNodes[0]
@@ -144,9 +145,9 @@ func TestRevocationReachesEveryNodeAndSurvivesRestore(t *testing.T) {
 	requireRefusals := func(nodes ...*testNode) {
 		for _, node := range nodes {
 			// The first call may find its idle connection closed.
-			_, err := c.sendProbe(leaked, node, coordinator.ProbeRequest{})
+			_, err := c.sendProbe(leaked, node, liveness.ProbeRequest{})
 			require.Error(t, err, node.settings.Name)
-			_, err = c.sendProbe(leaked, node, coordinator.ProbeRequest{})
+			_, err = c.sendProbe(leaked, node, liveness.ProbeRequest{})
 			require.ErrorIs(t, err, rpc.ErrRevoked, node.settings.Name)
 		}
 	}
@@ -229,7 +230,7 @@ func TestAuthorityRotatesUnderTraffic(t *testing.T) {
 	c.startNodes(absent)
 	c.waitUntil("the former authority's connections are closed", func() string {
 		for _, node := range c.listNodes() {
-			if _, err := c.sendProbe(formerAdmin, node, coordinator.ProbeRequest{}); err == nil {
+			if _, err := c.sendProbe(formerAdmin, node, liveness.ProbeRequest{}); err == nil {
 				return node.settings.Name + " answers"
 			}
 		}

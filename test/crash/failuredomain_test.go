@@ -8,7 +8,7 @@ import (
 
 	"restripe/internal/admin"
 	"restripe/internal/cluster"
-	"restripe/internal/control/coordinator"
+	"restripe/internal/control/coordinator/wave"
 	"restripe/internal/devtools/workload"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
@@ -85,7 +85,7 @@ func TestMergeKeepsTheHostToleranceAfterANodeHasMovedToAFullHost(t *testing.T) {
 	c.stopNodes(moved)
 	c.startConversion(wideProfile)
 	setWaveState := func(state cluster.WaveState) {
-		_, err := coordinator.SetWaveState.Call(c.ctx, c.client.Router, metadata.RootTablet, coordinator.WaveStateRequest{State: state})
+		_, err := wave.SetState.Call(c.ctx, c.client.Router, metadata.RootTablet, wave.StateRequest{State: state})
 		require.NoError(t, err)
 	}
 	setWaveState(cluster.WavePaused)

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/admin"
-	"restripe/internal/control/coordinator"
+	"restripe/internal/control/coordinator/sweep"
 	"restripe/internal/devtools/workload"
 	"restripe/internal/metadata"
 	"restripe/internal/placement"
@@ -51,7 +51,7 @@ func (c *testCluster) waitUntilEmpty(nodes []*testNode) {
 func (c *testCluster) waitForSweeps() {
 	c.t.Helper()
 	c.waitUntil("all nodes are swept", func() string {
-		if nodeCount, err := coordinator.CountPendingSweeps.Call(c.ctx, c.client.Router, metadata.RootTablet, 0); err != nil || nodeCount > 0 {
+		if nodeCount, err := sweep.CountPending.Call(c.ctx, c.client.Router, metadata.RootTablet, 0); err != nil || nodeCount > 0 {
 			return fmt.Sprintf("%d nodes, error %v", nodeCount, err)
 		}
 		return ""

@@ -24,7 +24,7 @@ import (
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/mapclient"
 	"restripe/internal/config"
-	"restripe/internal/control/coordinator"
+	"restripe/internal/control/coordinator/liveness"
 	"restripe/internal/control/ranges/rangestest"
 	"restripe/internal/devtools/devcluster"
 	"restripe/internal/devtools/workload"
@@ -394,7 +394,7 @@ func (c *testCluster) breakOutgoingLinks(isolated, callee *testNode, expected cl
 	defer metadataClient.Close()
 	c.waitUntil("the failed calls of a node have excluded it", func() string {
 		record := c.getNodeRecord(isolated)
-		_, err := coordinator.ProbePeer.Call(c.ctx, metadataClient, record.GetPeer(), c.getNodeRecord(callee).GetPeer())
+		_, err := liveness.ProbePeer.Call(c.ctx, metadataClient, record.GetPeer(), c.getNodeRecord(callee).GetPeer())
 		if record.State != expected || record.DownReason != cluster.BrokenLink {
 			return fmt.Sprintf("state %s, reason %v, error %v", record.State, record.DownReason, err)
 		}

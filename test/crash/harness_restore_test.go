@@ -12,7 +12,7 @@ import (
 	"restripe/internal/admin/backup"
 	"restripe/internal/base/topology"
 	"restripe/internal/config"
-	"restripe/internal/control/coordinator"
+	"restripe/internal/control/coordinator/membership"
 	"restripe/internal/devtools/workload"
 	"restripe/internal/metadata"
 	"restripe/internal/placement"
@@ -65,7 +65,7 @@ func (c *testCluster) startMetadataServers() {
 	c.createClients(settings, c.getTarget())
 	for _, node := range c.metadataNodes {
 		c.waitUntil("node "+node.settings.Name+" answers", func() string {
-			if _, err := coordinator.InspectNode.Call(c.ctx, c.client.RPC, topology.Peer{Address: node.settings.Address}, metadata.Empty{}); err != nil {
+			if _, err := membership.InspectNode.Call(c.ctx, c.client.RPC, topology.Peer{Address: node.settings.Address}, metadata.Empty{}); err != nil {
 				return err.Error()
 			}
 			return ""

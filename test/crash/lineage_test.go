@@ -17,7 +17,7 @@ import (
 	"restripe/internal/admin"
 	"restripe/internal/base/clock"
 	"restripe/internal/base/errkind"
-	"restripe/internal/control/coordinator"
+	"restripe/internal/control/coordinator/liveness"
 	"restripe/internal/control/replicaset"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
@@ -238,7 +238,7 @@ func (c *testCluster) probeAfterVoterChange(expectedCount int) {
 		}
 		return ""
 	})
-	_, err := coordinator.CheckNodes.Call(c.ctx, c.client.Router, metadata.RootTablet, 0)
+	_, err := liveness.CheckNodes.Call(c.ctx, c.client.Router, metadata.RootTablet, 0)
 	require.NoError(c.t, err)
 }
 

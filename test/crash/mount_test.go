@@ -12,7 +12,8 @@ import (
 	"restripe/internal/admin"
 	"restripe/internal/base/errkind"
 	"restripe/internal/config"
-	"restripe/internal/control/coordinator"
+	"restripe/internal/control/coordinator/liveness"
+	"restripe/internal/control/coordinator/membership"
 	"restripe/internal/erasure"
 	"restripe/internal/server/nodedisk"
 	"restripe/internal/storage/shardstore"
@@ -53,7 +54,7 @@ func (c *testCluster) unmountDirectories(nodes ...*testNode) (mountDirectories f
 	return func() {
 		for _, node := range nodes {
 			if err := node.stopServer(); err != nil {
-				require.ErrorIs(c.t, err, coordinator.ErrUnformattedNode)
+				require.ErrorIs(c.t, err, membership.ErrUnformattedNode)
 			}
 			require.Empty(c.t, node.shardDisk.ListFileStates(), "files beneath the mount point")
 			node.shardDisk, node.metadataDisk = shardDisks[node], metadataDisks[node]
@@ -144,7 +145,7 @@ func TestRowsWrittenBeforeTheMountRemainReadable(t *testing.T) {
 			unmounted, mountDirectories := holders[:4], func() {}
 			if isWholeDirectory {
 				mountDirectories = c.unmountDirectories(unmounted...)
-				c.requireRefusedStart(coordinator.ErrUnformattedNode, unmounted...)
+				c.requireRefusedStart(membership.ErrUnformattedNode, unmounted...)
 			} else {
 				c.restartWithUnmountedShards(unmounted...)
 			}
@@ -179,7 +180,7 @@ func TestExchangedDisksAreRefusedOrKeepTheirNodes(t *testing.T) {
 	})
 	require.Equal(t, firstID, c.getNodeRecord(second).ID)
 	require.True(t, c.getNodeRecord(second).IsPermanent())
-	c.requireRefusedStart(coordinator.ErrUnformattedNode, second)
+	c.requireRefusedStart(membership.ErrUnformattedNode, second)
 	mountDirectory()
 	c.startNodes(second)
 	c.waitUntilHealthy()
@@ -248,7 +249,7 @@ func TestHungShardDiskDelaysOnlyANodeThatMayHaveShards(t *testing.T) {
 	c.startNodes(metadataNode)
 	c.waitUntil("the node answers", func() string {
 		peer := c.getNodeRecord(metadataNode).GetPeer()
-		if _, err := coordinator.ProbeNode.Call(c.ctx, c.client.RPC, peer, coordinator.ProbeRequest{}); err != nil {
+		if _, err := liveness.ProbeNode.Call(c.ctx, c.client.RPC, peer, liveness.ProbeRequest{}); err != nil {
 			return err.Error()
 		}
 		return ""

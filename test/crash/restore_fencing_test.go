@@ -22,7 +22,8 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
-	"restripe/internal/control/coordinator"
+	"restripe/internal/control/coordinator/liveness"
+	"restripe/internal/control/coordinator/membership"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
 	"restripe/internal/metadata/bucketmeta"
@@ -83,7 +84,7 @@ func TestServersOfALaterRestoreRefuseEveryWriteOfAnEarlierOne(t *testing.T) {
 	c.wipeMetadata()
 	c.startMetadataServers()
 	for _, member := range members {
-		_, err := coordinator.BeginRestore.Call(c.ctx, c.client.RPC, member, laterEpoch)
+		_, err := membership.BeginRestore.Call(c.ctx, c.client.RPC, member, laterEpoch)
 		require.NoError(t, err)
 	}
 	assert.ErrorIs(t, tablet.BootstrapInEpoch(c.ctx, c.client.RPC, metadata.RootTablet, members, earlierEpoch), tablet.ErrOtherRestoreEpoch)
@@ -95,7 +96,7 @@ func TestServersOfALaterRestoreRefuseEveryWriteOfAnEarlierOne(t *testing.T) {
 	assert.ErrorIs(t, err, tablet.ErrOtherRestoreEpoch)
 	config := clusterMap.Config
 	config.Restore.Epoch = earlierEpoch
-	_, err = coordinator.FinishRestore.Call(c.ctx, router, metadata.RootTablet, coordinator.RestoredMap{Map: cluster.Delta{Config: &config}})
+	_, err = membership.FinishRestore.Call(c.ctx, router, metadata.RootTablet, membership.RestoredMap{Map: cluster.Delta{Config: &config}})
 	assert.ErrorIs(t, err, tablet.ErrOtherRestoreEpoch)
 	_, err = metadata.RestoreRecords.Call(c.ctx, router, metadata.RootTablet, metadata.RestoreBatch{Epoch: laterEpoch})
 	require.NoError(t, err)
@@ -177,10 +178,10 @@ func TestRestartedMetadataServersAcceptWritesOfRunningRestore(t *testing.T) {
 	c.wipeMetadata()
 	c.startMetadataServers()
 	for _, member := range members {
-		_, err := coordinator.BeginRestore.Call(c.ctx, c.client.RPC, member, 1)
+		_, err := membership.BeginRestore.Call(c.ctx, c.client.RPC, member, 1)
 		require.NoError(t, err)
-		_, err = coordinator.BeginRestore.Call(c.ctx, c.client.RPC, member, 1)
-		require.ErrorIs(t, err, coordinator.ErrEpochBegun)
+		_, err = membership.BeginRestore.Call(c.ctx, c.client.RPC, member, 1)
+		require.ErrorIs(t, err, membership.ErrEpochBegun)
 	}
 	require.NoError(t, tablet.BootstrapInEpoch(c.ctx, c.client.RPC, metadata.RootTablet, members, 1))
 	sendBatch := func() error {
@@ -252,7 +253,7 @@ func (c *testCluster) waitUntilAnnounced(node *testNode) {
 	c.t.Helper()
 	c.waitUntil("node "+node.settings.Name+" is announced", func() string {
 		for _, seed := range c.metadataNodes {
-			state, err := coordinator.InspectNode.Call(c.ctx, c.client.RPC, topology.Peer{Address: seed.settings.Address}, metadata.Empty{})
+			state, err := membership.InspectNode.Call(c.ctx, c.client.RPC, topology.Peer{Address: seed.settings.Address}, metadata.Empty{})
 			if err == nil && slices.ContainsFunc(state.AnnouncedNodes, func(peer topology.Peer) bool { return peer.Address == node.settings.Address }) {
 				return ""
 			}
@@ -268,7 +269,7 @@ func TestRestoreIgnoresNodeThatWasRemovedBeforeTheBackup(t *testing.T) {
 	_, holders := c.locateRowHolders(objects[0])
 	removed := holders[0]
 	c.waitUntil("the node knows that it has joined", func() string {
-		reply, err := coordinator.ProbeNode.Call(c.ctx, c.client.RPC, topology.Peer{Address: removed.settings.Address}, coordinator.ProbeRequest{})
+		reply, err := liveness.ProbeNode.Call(c.ctx, c.client.RPC, topology.Peer{Address: removed.settings.Address}, liveness.ProbeRequest{})
 		if err != nil || !reply.HasJoined {
 			return fmt.Sprintf("HasJoined is false, error %v", err)
 		}
@@ -314,7 +315,7 @@ func TestRestoreRefusesDuplicateNamesBeforeItClaimsTheMetadataServers(t *testing
 		renamed.settings.Name = name
 		renamed.startServer()
 		c.waitUntil("the renamed node answers", func() string {
-			if _, err := coordinator.InspectNode.Call(c.ctx, c.client.RPC, topology.Peer{Address: renamed.settings.Address}, metadata.Empty{}); err != nil {
+			if _, err := membership.InspectNode.Call(c.ctx, c.client.RPC, topology.Peer{Address: renamed.settings.Address}, metadata.Empty{}); err != nil {
 				return err.Error()
 			}
 			return ""

@@ -18,7 +18,8 @@ import (
 	"restripe/internal/admin"
 	"restripe/internal/base/topology"
 	"restripe/internal/config"
-	"restripe/internal/control/coordinator"
+	"restripe/internal/control/coordinator/liveness"
+	"restripe/internal/control/coordinator/membership"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
 	"restripe/internal/storage/shardstore"
@@ -133,7 +134,7 @@ func TestRestoreReachesLaterNodesWhoseSeedsAreMostlyDead(t *testing.T) {
 	c.startNodes(later...)
 	c.waitUntil("the later nodes know that they have joined", func() string {
 		for _, node := range later {
-			reply, err := coordinator.ProbeNode.Call(c.ctx, c.client.RPC, topology.Peer{Address: node.settings.Address}, coordinator.ProbeRequest{})
+			reply, err := liveness.ProbeNode.Call(c.ctx, c.client.RPC, topology.Peer{Address: node.settings.Address}, liveness.ProbeRequest{})
 			if err != nil || !reply.HasJoined {
 				return fmt.Sprintf("node %s, error %v", node.settings.Name, err)
 			}
@@ -192,7 +193,7 @@ func TestInitRefusesInterruptedRestore(t *testing.T) {
 	c.wipeMetadata()
 	c.startMetadataServers()
 	for _, member := range members {
-		_, err := coordinator.BeginRestore.Call(c.ctx, c.client.RPC, member, 1)
+		_, err := membership.BeginRestore.Call(c.ctx, c.client.RPC, member, 1)
 		require.NoError(t, err)
 	}
 	require.NoError(t, tablet.BootstrapInEpoch(c.ctx, c.client.RPC, metadata.RootTablet, members, 1))

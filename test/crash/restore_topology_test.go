@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/cluster"
-	"restripe/internal/control/coordinator"
+	"restripe/internal/control/coordinator/wave"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
 	"restripe/internal/placement"
@@ -21,7 +21,7 @@ func TestWritesAfterARestoreSurviveTheHostToWhichANodeHasMoved(t *testing.T) {
 			c.stopNodes(moved)
 			if profile != wideProfile {
 				c.startConversion(wideProfile)
-				_, err := coordinator.SetWaveState.Call(c.ctx, c.client.Router, metadata.RootTablet, coordinator.WaveStateRequest{State: cluster.WavePaused})
+				_, err := wave.SetState.Call(c.ctx, c.client.Router, metadata.RootTablet, wave.StateRequest{State: cluster.WavePaused})
 				require.NoError(t, err)
 			}
 			directory := c.backUpMetadata()

@@ -17,7 +17,7 @@ import (
 
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
-	"restripe/internal/control/coordinator"
+	"restripe/internal/control/coordinator/liveness"
 	"restripe/internal/control/fencing"
 	"restripe/internal/devtools/workload"
 	"restripe/internal/erasure"
@@ -275,7 +275,7 @@ func TestProbesBringTheCountOfMovedBytesToIdleNodes(t *testing.T) {
 	c.drainNodes(holders[0])
 	for _, node := range c.storageNodes {
 		c.waitUntil("node "+node.settings.Name+" has the count", func() string {
-			reply, err := coordinator.ProbeNode.Call(c.ctx, c.client.RPC, topology.Peer{Address: node.settings.Address}, coordinator.ProbeRequest{})
+			reply, err := liveness.ProbeNode.Call(c.ctx, c.client.RPC, topology.Peer{Address: node.settings.Address}, liveness.ProbeRequest{})
 			if err != nil || reply.LineageHead.MovedBytes != chunkSize {
 				return fmt.Sprintf("%+v, error %v", reply.LineageHead, err)
 			}

@@ -11,7 +11,7 @@ import (
 
 	"restripe/internal/admin"
 	"restripe/internal/admin/backup"
-	"restripe/internal/control/coordinator"
+	"restripe/internal/control/coordinator/membership"
 	"restripe/internal/server"
 )
 
@@ -37,7 +37,7 @@ func BenchmarkBackup(b *testing.B) {
 		require.NoError(b, os.RemoveAll(filepath.Join(stopped.nodes[0].Directory, server.MetadataSubdirectory)))
 		stopped.startNodes()
 	}
-	time.Sleep(coordinator.AnnouncementPeriod + time.Second)
+	time.Sleep(membership.AnnouncementPeriod + time.Second)
 	c.runAsAdmin("restore-s", func(ctx context.Context, client *admin.Client) error {
 		_, err := client.RestoreMetadata(ctx, directory, backup.RestoreRisks{})
 		return err

@@ -15,7 +15,7 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
-	"restripe/internal/control/coordinator"
+	"restripe/internal/control/coordinator/membership"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
 	"restripe/internal/metadata/volumemeta"
@@ -70,7 +70,7 @@ func newTestVolume(t *testing.T, basis erasure.Basis, profile erasure.Profile) *
 		t.Cleanup(func() { _ = store.Close() })
 		shardservice.Register(endpoint.Server, endpoint.Client, endpoint.Peer.ID, store, shardservice.NewLineageGuard(storage.Lineage{}, nil))
 		info := cluster.NodeInfo{ID: endpoint.Peer.ID, Address: endpoint.Peer.Address, Roles: []config.Role{config.RoleStorage}}
-		volume.nodes[info.ID], volume.disks, volume.stores = coordinator.RestoreState{Info: info}, append(volume.disks, disk), append(volume.stores, store)
+		volume.nodes[info.ID], volume.disks, volume.stores = membership.RestoreState{Info: info}, append(volume.disks, disk), append(volume.stores, store)
 	}
 	for number, role := range volume.code.ListRoles(profile) {
 		peer := volume.nodes[topology.NodeID(volume.code.GetSlot(role)+1)].Info.GetPeer()

@@ -21,7 +21,8 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/access"
-	"restripe/internal/control/coordinator"
+	"restripe/internal/control/coordinator/mapstore"
+	"restripe/internal/control/coordinator/membership"
 	"restripe/internal/metadata"
 	"restripe/internal/metadata/bucketmeta"
 	"restripe/internal/tablet"
@@ -159,10 +160,10 @@ func (backup *Backup) addRootRecord(record tablet.Record) error {
 		backup.ring, backup.MasterKey = ring, ring.GetMasterKey()
 		return err
 	}
-	if id, isRemovedNode := coordinator.ParseRemovedNodeRecord(record); isRemovedNode {
+	if id, isRemovedNode := membership.ParseRemovedNodeRecord(record); isRemovedNode {
 		backup.removedNodeIDs = append(backup.removedNodeIDs, id)
 	}
-	_, err = coordinator.AddMapRecord(&backup.clusterMap, record)
+	_, err = mapstore.AddMapRecord(&backup.clusterMap, record)
 	return err
 }
 

@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/base/topology"
-	"restripe/internal/control/coordinator"
+	"restripe/internal/control/coordinator/membership"
 	"restripe/internal/metadata"
 	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/shard"
@@ -29,7 +29,7 @@ func TestOnlyPunchedBlocksAreEvidenceOfALostRow(t *testing.T) {
 			}
 			entry := volumemeta.Shard{Number: uint32(len(volume.Shards)), Role: role, Node: topology.NodeID(len(volume.Shards) + 1)}
 			if volume.Shards = append(volume.Shards, entry); states[entry.Number] != '?' {
-				s.nodes[entry.Node] = coordinator.RestoreState{}
+				s.nodes[entry.Node] = membership.RestoreState{}
 				s.addFiles(entry.Node, []shard.ID{volume.GetShardID(entry)})
 			}
 			if states[entry.Number] == 'e' {

@@ -10,7 +10,7 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
-	"restripe/internal/control/coordinator"
+	"restripe/internal/control/coordinator/membership"
 	"restripe/internal/tablet"
 )
 
@@ -55,7 +55,7 @@ func TestRestoreIsRefusedWhileTheFormerClusterCouldServe(t *testing.T) {
 					info.ID += 100
 				}
 				if !slices.Contains(test.silent, id) {
-					reached[info.ID] = coordinator.RestoreState{Info: info, RootMembership: newMembership(test.laterRoot)}
+					reached[info.ID] = membership.RestoreState{Info: info, RootMembership: newMembership(test.laterRoot)}
 				}
 			}
 			err := newFormerCluster(backupMap, reached).checkFenced(test.missingStorageCount)

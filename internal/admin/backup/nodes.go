@@ -19,7 +19,7 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
-	"restripe/internal/control/coordinator"
+	"restripe/internal/control/coordinator/membership"
 	"restripe/internal/metadata"
 	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/rpc"
@@ -31,7 +31,7 @@ const (
 )
 
 // nodeSet holds the nodes that have answered a restore.
-type nodeSet map[topology.NodeID]coordinator.RestoreState
+type nodeSet map[topology.NodeID]membership.RestoreState
 
 // runOnNodes returns the first error of task.
 func runOnNodes[Node any](ctx context.Context, nodes []Node, task func(context.Context, Node) error) error {
@@ -52,7 +52,7 @@ func inspectNodes(ctx context.Context, client *rpc.Client, addresses []string, n
 	var mutex sync.Mutex
 	var duplicateErr error
 	err := runOnNodes(ctx, slices.Compact(slices.Sorted(slices.Values(addresses))), func(ctx context.Context, address string) error {
-		state, err := coordinator.InspectNode.Call(ctx, client, topology.Peer{Address: address}, metadata.Empty{})
+		state, err := membership.InspectNode.Call(ctx, client, topology.Peer{Address: address}, metadata.Empty{})
 		if err != nil {
 			return fmt.Errorf("node %s: %w", address, err)
 		}
@@ -65,9 +65,9 @@ func inspectNodes(ctx context.Context, client *rpc.Client, addresses []string, n
 }
 
 // addNode fails with coordinator.ErrDuplicateNode if the set has the node's ID at another address, since either disk may be the older one.
-func (nodes nodeSet) addNode(state coordinator.RestoreState) error {
+func (nodes nodeSet) addNode(state membership.RestoreState) error {
 	if other, exists := nodes[state.Info.ID]; exists && other.Info.Address != state.Info.Address {
-		return coordinator.ErrDuplicateNode.Errorf("the servers at %s and %s have the same node ID: stop the one with the older directory", other.Info.Address, state.Info.Address)
+		return membership.ErrDuplicateNode.Errorf("the servers at %s and %s have the same node ID: stop the one with the older directory", other.Info.Address, state.Info.Address)
 	}
 	nodes[state.Info.ID] = state
 	return nil
@@ -85,7 +85,7 @@ func inspectSeeds(ctx context.Context, client *rpc.Client, addresses []string) (
 			if !seed.Info.HasRole(config.RoleMetadata) {
 				return nil, errkind.Invalid.Errorf("seed %s does not have the metadata role", seed.Info.Address)
 			}
-			delay = max(delay, coordinator.AnnouncementPeriod-min(elapsed, seed.Uptime))
+			delay = max(delay, membership.AnnouncementPeriod-min(elapsed, seed.Uptime))
 		}
 		if err := seeds.requireNoObstacles(); err != nil || delay <= 0 {
 			return seeds, err
@@ -113,7 +113,7 @@ func findNodes(ctx context.Context, client *rpc.Client, seeds nodeSet, backupNod
 		if addresses = slices.DeleteFunc(addresses, func(address string) bool { return isInspected[address] }); len(addresses) == 0 {
 			return nodes, cmp.Or(ctx.Err(), nodes.requireNoObstacles())
 		}
-		if err := inspectNodes(ctx, client, addresses, nodes); errors.Is(err, coordinator.ErrDuplicateNode) {
+		if err := inspectNodes(ctx, client, addresses, nodes); errors.Is(err, membership.ErrDuplicateNode) {
 			return nil, err
 		}
 		for _, address := range addresses {
@@ -153,7 +153,7 @@ func (nodes nodeSet) excludeForeignDisks(backupMap cluster.Delta, seeds nodeSet)
 		if node.HasShardBytes && origin != 0 && origin != backupMap.Config.InitializationID {
 			err = errkind.Conflict.Errorf("its shard files belong to another init than the backup: empty its directory")
 		} else if !isListed[id] {
-			err = node.Disk.ValidateReplacement(holders[node.Info.Name])
+			err = membership.ValidateReplacement(node.Disk, holders[node.Info.Name])
 		}
 		if _, isSeed := seeds[id]; isSeed && err != nil {
 			return fmt.Errorf("seed %s: %w", node.Info.Address, err)
@@ -166,7 +166,7 @@ func (nodes nodeSet) excludeForeignDisks(backupMap cluster.Delta, seeds nodeSet)
 
 // deleteNodes deletes the selected nodes and their announcements.
 func (nodes nodeSet) deleteNodes(isSelected map[topology.NodeID]bool) {
-	maps.DeleteFunc(nodes, func(id topology.NodeID, _ coordinator.RestoreState) bool { return isSelected[id] })
+	maps.DeleteFunc(nodes, func(id topology.NodeID, _ membership.RestoreState) bool { return isSelected[id] })
 	for id, node := range nodes {
 		node.AnnouncedNodes = slices.DeleteFunc(slices.Clone(node.AnnouncedNodes), func(peer topology.Peer) bool {
 			return isSelected[peer.ID]
@@ -273,7 +273,7 @@ func (nodes nodeSet) beginEpoch(ctx context.Context, client *rpc.Client, epoch v
 	return runOnNodes(ctx, infos, func(callCtx context.Context, info cluster.NodeInfo) (err error) {
 		mayBeApplied := false
 		sendEpoch := func(ctx context.Context) (metadata.Empty, error) {
-			reply, err := coordinator.BeginRestore.Call(ctx, client, info.GetPeer(), epoch)
+			reply, err := membership.BeginRestore.Call(ctx, client, info.GetPeer(), epoch)
 			mayBeApplied = mayBeApplied || errors.Is(err, errkind.Unavailable) && !errors.Is(err, rpc.ErrNotDelivered)
 			return reply, err
 		}
@@ -283,7 +283,7 @@ func (nodes nodeSet) beginEpoch(ctx context.Context, client *rpc.Client, epoch v
 			_, err = sendEpoch(callCtx)
 		}
 		// A claim whose reply was lost may be that of a concurrent restore. Only one of them has the replies of most nodes.
-		if mayBeApplied && errors.Is(err, coordinator.ErrEpochBegun) && 2*int(unconfirmedCount.Add(1)) < len(nodes) {
+		if mayBeApplied && errors.Is(err, membership.ErrEpochBegun) && 2*int(unconfirmedCount.Add(1)) < len(nodes) {
 			return nil
 		}
 		if err != nil {

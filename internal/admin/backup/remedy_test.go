@@ -11,7 +11,7 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
-	"restripe/internal/control/coordinator"
+	"restripe/internal/control/coordinator/membership"
 	"restripe/internal/metadata"
 	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/rpc/rpctest"
@@ -19,8 +19,8 @@ import (
 
 func TestFailedRestoreDoesNotAdviseEmptyingTheServersOfAnother(t *testing.T) {
 	seed := rpctest.StartEndpoint(t, rpctest.NewCredentials(t), topology.Peer{ID: 1})
-	coordinator.InspectNode.Handle(seed.Server, func(context.Context, metadata.Empty) (coordinator.RestoreState, error) {
-		return coordinator.RestoreState{Epoch: 2}, nil
+	membership.InspectNode.Handle(seed.Server, func(context.Context, metadata.Empty) (membership.RestoreState, error) {
+		return membership.RestoreState{Epoch: 2}, nil
 	})
 	for _, testCase := range []struct {
 		epoch          volumemeta.RestoreEpoch
@@ -28,7 +28,7 @@ func TestFailedRestoreDoesNotAdviseEmptyingTheServersOfAnother(t *testing.T) {
 		expectedRemedy string
 	}{
 		{1, errkind.Unavailable, "leave the metadata servers as they are"},
-		{2, coordinator.ErrEpochBegun, "only if none is running or has succeeded"},
+		{2, membership.ErrEpochBegun, "only if none is running or has succeeded"},
 		{2, errkind.Conflict, "only if none is running or has succeeded"},
 		{2, errkind.Unavailable, "empty the metadata servers again before the next attempt"},
 	} {
@@ -40,9 +40,9 @@ func TestFailedRestoreDoesNotAdviseEmptyingTheServersOfAnother(t *testing.T) {
 
 func TestRefusedRestoreWarnsOfAnotherRestore(t *testing.T) {
 	seed := rpctest.StartEndpoint(t, rpctest.NewCredentials(t), topology.Peer{ID: 1})
-	coordinator.InspectNode.Handle(seed.Server, func(context.Context, metadata.Empty) (coordinator.RestoreState, error) {
+	membership.InspectNode.Handle(seed.Server, func(context.Context, metadata.Empty) (membership.RestoreState, error) {
 		info := cluster.NodeInfo{ID: 1, Roles: []config.Role{config.RoleMetadata}}
-		return coordinator.RestoreState{Info: info, Epoch: 1, Obstacle: "it has 2 tablet replicas: stop it, and move metadata away"}, nil
+		return membership.RestoreState{Info: info, Epoch: 1, Obstacle: "it has 2 tablet replicas: stop it, and move metadata away"}, nil
 	})
 	_, err := inspectSeeds(qos.WithClass(t.Context(), qos.ClassControl), seed.Client, []string{seed.Peer.Address})
 	require.ErrorIs(t, err, errkind.Conflict)

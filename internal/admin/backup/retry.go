@@ -9,11 +9,11 @@ import (
 
 	"restripe/internal/base/clock"
 	"restripe/internal/base/errkind"
-	"restripe/internal/control/coordinator"
+	"restripe/internal/control/coordinator/membership"
 )
 
 const (
-	outageTimeout = coordinator.RestoreOutageTimeout
+	outageTimeout = membership.RestoreOutageTimeout
 	retryInterval = 500 * time.Millisecond
 )
 

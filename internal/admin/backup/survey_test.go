@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/base/topology"
-	"restripe/internal/control/coordinator"
+	"restripe/internal/control/coordinator/membership"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
 	"restripe/internal/metadata/volumemeta"
@@ -39,7 +39,7 @@ func TestRowIsLostOnlyIfNoReturningNodeCanHelp(t *testing.T) {
 		reachedNodes := nodeSet{}
 		for _, entry := range listed {
 			if state := testCase.slots[entry.Node]; state != '?' {
-				reachedNodes[entry.Node] = coordinator.RestoreState{}
+				reachedNodes[entry.Node] = membership.RestoreState{}
 				if state == 'h' {
 					holders = append(holders, erasure.Shard{Role: entry.Role, Node: uint64(entry.Node)})
 				}

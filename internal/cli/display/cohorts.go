@@ -13,7 +13,7 @@ import (
 
 	"restripe/internal/admin"
 	"restripe/internal/admin/drivestats"
-	"restripe/internal/control/coordinator"
+	"restripe/internal/control/coordinator/advice"
 	"restripe/internal/control/durability"
 )
 
@@ -160,7 +160,7 @@ func formatRackLossRisk(outcome durability.RackLossOutcome) string {
 }
 
 // PrintImport prints what an import has read and stored.
-func PrintImport(output io.Writer, collector *drivestats.Collector, request coordinator.ImportRequest) {
+func PrintImport(output io.Writer, collector *drivestats.Collector, request advice.ImportRequest) {
 	fmt.Fprintf(output, "Read %s, of which %s a drive and day.\n",
 		english.Plural(collector.RowCount, "row", ""), english.Plural(collector.DuplicateCount, "repeats", "repeat"))
 	table := newTable(output)

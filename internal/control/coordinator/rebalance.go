@@ -9,6 +9,7 @@ import (
 	"restripe/internal/base/clock"
 	"restripe/internal/cluster"
 	"restripe/internal/control/converter"
+	"restripe/internal/control/coordinator/mapstore"
 	"restripe/internal/control/reporting"
 	"restripe/internal/metadata"
 	"restripe/internal/tablet"
@@ -42,7 +43,7 @@ type RebalanceProgress struct {
 
 // rebalancer advances the rebalance during one term.
 type rebalancer struct {
-	root     rootTerm
+	root     mapstore.Root
 	progress atomic.Pointer[RebalanceProgress]
 }
 
@@ -57,12 +58,12 @@ type RebalanceRequest struct {
 	Cohorts []string
 }
 
-func setRebalance(editor mapEditor, request RebalanceRequest) error {
+func setRebalance(editor mapstore.Editor, request RebalanceRequest) error {
 	next := editor.Config
 	if next.Rebalance = (cluster.Rebalance{IsStopped: true}); request.IsRunning {
-		next.Rebalance = cluster.Rebalance{StartedAt: editor.transaction.GetTime(), Cohorts: request.Cohorts}
+		next.Rebalance = cluster.Rebalance{StartedAt: editor.Transaction.GetTime(), Cohorts: request.Cohorts}
 	}
-	editor.putConfig(next)
+	editor.PutConfig(next)
 	return editor.ValidateCohorts(request.Cohorts)
 }
 
@@ -90,10 +91,10 @@ func (r *rebalancer) advanceRebalance(ctx context.Context, clusterMap *cluster.M
 	if backlog.VolumeCount > 0 || len(clusterMap.ListAwaitedNodes()) > 0 {
 		return nil
 	}
-	return r.root.EditMap(ctx, func(editor mapEditor) error {
+	return r.root.EditMap(ctx, func(editor mapstore.Editor) error {
 		if next := editor.Config; next.Rebalance.StartedAt.Equal(rebalance.StartedAt) {
 			next.Rebalance = cluster.Rebalance{}
-			editor.putConfig(next)
+			editor.PutConfig(next)
 		}
 		return nil
 	})

@@ -17,7 +17,7 @@ import (
 	"restripe/internal/base/timewindow"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
-	"restripe/internal/control/coordinator"
+	"restripe/internal/control/coordinator/advice"
 	"restripe/internal/control/durability"
 	"restripe/internal/devtools/workload"
 	"restripe/internal/metadata"
@@ -225,7 +225,7 @@ func (run *yearRun) replaceObjects(ctx context.Context, month int) error {
 
 // importFailureRates imports the latest importedDayCount days of each cohort's drive model.
 func (run *yearRun) importFailureRates(ctx context.Context, month int) error {
-	request := coordinator.ImportRequest{Cohorts: map[string]coordinator.ModelHistories{}, ShouldReplace: true}
+	request := advice.ImportRequest{Cohorts: map[string]advice.ModelHistories{}, ShouldReplace: true}
 	today := durability.GetDay(time.Now())
 	for _, cohort := range run.script.Cohorts {
 		if !cohort.isInService(month) {
@@ -237,7 +237,7 @@ func (run *yearRun) importFailureRates(ctx context.Context, month int) error {
 			expectedCount += cohort.getFailurePercent(float64(month) - float64(age)/30)
 			history[today-durability.Day(age)] = durability.Sample{DiskDays: importedDiskCount, FailureCount: int(expectedCount) - earlierCount}
 		}
-		request.Cohorts[cohort.Name] = coordinator.ModelHistories{cohort.Name: history}
+		request.Cohorts[cohort.Name] = advice.ModelHistories{cohort.Name: history}
 	}
 	return run.admin.ImportHistories(ctx, request)
 }

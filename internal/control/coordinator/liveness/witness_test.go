@@ -1,0 +1,101 @@
+package liveness
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/base/topology"
+	"restripe/internal/cluster"
+	"restripe/internal/cluster/mapclient"
+	"restripe/internal/config"
+	"restripe/internal/control/coordinator/mapstore"
+	"restripe/internal/rpc/rpctest"
+	"restripe/internal/tablet/tablettest"
+)
+
+const witnessServerCount = 8
+
+// listDownNodes runs rounds of the detector on node 1, in which every probe ends at once. The first nodes are the metadata servers.
+func listDownNodes(t *testing.T, nodeCount int, canReach func(prober, node topology.NodeID) bool) (down []topology.NodeID) {
+	clusterMap := &cluster.Map{Nodes: map[topology.NodeID]cluster.Node{}}
+	clusterMap.Settings.Code.ParitySlots = 3
+	for index := range nodeCount {
+		info := cluster.NodeInfo{ID: topology.NodeID(index + 1), Address: fmt.Sprintf("host-%d:1", index), Rack: fmt.Sprint(index % 16), Roles: []config.Role{config.RoleStorage}}
+		if index < witnessServerCount {
+			info.Roles = []config.Role{config.RoleMetadata}
+		}
+		clusterMap.Nodes[info.ID] = cluster.Node{NodeInfo: info, State: cluster.NodeUp}
+	}
+	endpoint := rpctest.StartEndpoint(t, rpctest.NewCredentials(t), topology.Peer{ID: 1})
+	root := mapstore.Root{Leader: tablettest.StartLeader(t), Client: mapclient.New(endpoint.Client, nil)}
+	m, getMachine := NewMonitor(t.Context(), root, nil), newMachineLookup(clusterMap)
+	require.EqualValues(t, 1, root.Leader.GetNodeID())
+	// An answer clears the earlier failures, so the failures come last.
+	probeGroups := func(groups map[topology.Peer]groupRequest) {
+		for _, isAnswered := range []bool{true, false} {
+			for peer, group := range groups {
+				prober := max(peer.ID, 1)
+				for _, target := range append(group.Awaited, group.Unawaited...) {
+					result := probeResult{Node: target.ID, Failure: unreachableFailure}
+					if isAnswered {
+						result = probeResult{Node: target.ID, Reply: &ProbeReply{}}
+					}
+					if canReach(1, prober) && canReach(prober, target.ID) == isAnswered {
+						m.addResults(getMachine(prober), time.Now(), result)
+					}
+				}
+			}
+		}
+	}
+	for range 2 * secondaryRoundInterval {
+		startedAt, delegates := time.Now(), m.ListDelegates(clusterMap)
+		probeGroups(m.assignGroups(delegates, clusterMap.ListNodes(IsMonitored)))
+		m.markLateNodes(clusterMap, startedAt)
+		probeGroups(m.assignWitnesses(clusterMap, delegates))
+		for id, node := range clusterMap.Nodes {
+			if m.observations[id].isDown && node.State == cluster.NodeUp {
+				node.State, down = cluster.NodeDown, append(down, id)
+				clusterMap.Nodes[id] = node
+			}
+		}
+	}
+	return down
+}
+
+func TestBrokenLinksOfThreeServersMarkNoStorageNodeDown(t *testing.T) {
+	for _, nodeCount := range []int{40, 200} {
+		for firstBroken := topology.NodeID(1); firstBroken <= 2; firstBroken++ {
+			t.Run(fmt.Sprintf("%dNodes/FromServer%d", nodeCount, firstBroken), func(t *testing.T) {
+				require.Empty(t, listDownNodes(t, nodeCount, func(prober, node topology.NodeID) bool {
+					return node <= witnessServerCount || prober < firstBroken || prober >= firstBroken+3
+				}))
+			})
+		}
+	}
+}
+
+func TestDeadNodesOfManyRacksAreMarkedDown(t *testing.T) {
+	for _, nodeCount := range []int{40, 200} {
+		down := listDownNodes(t, nodeCount, func(_, node topology.NodeID) bool { return node <= 5 })
+		require.Len(t, down, nodeCount-5)
+	}
+}
+
+func TestSweepRetriesUseExcludedServersLast(t *testing.T) {
+	client := rpctest.StartEndpoint(t, rpctest.NewCredentials(t), topology.Peer{ID: 2}).Client
+	root := mapstore.Root{Leader: tablettest.StartLeader(t), Client: mapclient.New(client, nil)}
+	m := NewMonitor(t.Context(), root, nil)
+	newServer := func(id topology.NodeID, state cluster.NodeState, reason cluster.DownReason) cluster.Node {
+		return cluster.Node{NodeInfo: cluster.NodeInfo{ID: id, Roles: []config.Role{config.RoleMetadata}}, State: state, DownReason: reason}
+	}
+	clusterMap := new(cluster.Map).ApplyDelta(cluster.Delta{Nodes: []cluster.Node{
+		newServer(root.Leader.GetNodeID(), cluster.NodeDown, cluster.BrokenLink), newServer(11, cluster.NodeDown, cluster.BrokenLink),
+		newServer(12, cluster.NodeDown, cluster.NoAnswer), newServer(13, cluster.NodeReplaced, cluster.BrokenLink),
+	}})
+	require.Equal(t, []topology.Peer{{ID: 11}}, m.ListOtherServers(clusterMap))
+	clusterMap = clusterMap.ApplyDelta(cluster.Delta{Version: 1, Nodes: []cluster.Node{newServer(14, cluster.NodeUp, 0)}})
+	require.Equal(t, []topology.Peer{{ID: 14}, {ID: 11}}, m.ListOtherServers(clusterMap))
+}
