@@ -4,7 +4,9 @@ import (
 	"crypto/sha256"
 	"flag"
 	"fmt"
+	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -15,30 +17,69 @@ import (
 
 	"restripe/internal/admin"
 	"restripe/internal/shard"
+	"restripe/internal/storage/shardstore"
 )
 
 // writeFixture leaves a split paused, so that the earlier objects are in 12+3 and the later ones in 6+3.
 func writeFixture(t *testing.T) {
-	cluster := newFixtureCluster(t)
+	cluster := newFixtureClusterOnHost(t, generatorHost)
+	for index := 1; index < fixtureNodeCount; index += 2 {
+		node := &cluster.nodes[index]
+		node.JournalDirectory = filepath.Join(cluster.directory, flashSubdirectory, node.Name)
+		require.NoError(t, os.MkdirAll(node.JournalDirectory, 0o700))
+	}
 	cluster.startNodes()
-	cluster.runAdminCommand("init", "--tablets", "2")
+	// No policy may move the stored key ranges or abort the stored upload.
+	cluster.initializeCluster("--range-split-objects", "0", "--upload-expiry", "1000000h")
+	cluster.putObjects("wide/")
+	features := cluster.createFeatures()
+	cluster.runAdminCommand("convert", "--to", "12+3", "--all", "--wait")
+	cluster.runAdminCommand("gc", "--wait")
+	cluster.startPausedWave("6+3")
+	cluster.putObjects("narrow/")
+	cluster.recordFeatures(features)
+	cluster.runAdminCommand("metadata", "backup", filepath.Join(cluster.directory, "backup"))
+	stored := cluster.captureFixture(fixture{Versions: cluster.readVersions(), Features: features})
+	for _, prefix := range []string{shardstore.SuperblockNamePrefix, shardstore.IntentNamePrefix, "protection.json"} {
+		hasPrefix := func(file sparseFile) bool { return strings.HasPrefix(filepath.Base(file.Path), prefix) }
+		require.True(t, slices.ContainsFunc(stored.Files, hasPrefix), "the fixture has no file %s*", prefix)
+	}
+	writeArchive(t, currentFixturePath, stored)
+}
+
+// writeFourthParityFixture leaves a split paused, so that the earlier objects are in 12+4 and the later ones in 6+4.
+func writeFourthParityFixture(t *testing.T) {
+	cluster := newFixtureClusterOnHost(t, generatorHost)
+	cluster.addNodesForFourthParity()
+	cluster.startNodes()
+	cluster.initializeCluster()
+	cluster.putObjects("wide/")
+	waitUntil(t, "the tablets have 9 voters", func() bool { return cluster.countMinVoters() == 9 })
+	cluster.runAdminCommand("settings", "--parity-slots", "4")
+	cluster.runAdminCommand("convert", "--to", "12+4", "--all", "--wait")
+	cluster.startPausedWave("6+4")
+	cluster.putObjects("narrow/")
+	cluster.runAdminCommand("settings", "--conversion-window", fixtureWindow)
+	writeArchive(t, currentFourthParityPath, cluster.captureFixture(fixture{Versions: cluster.readVersions()}))
+}
+
+func (cluster *fixtureCluster) initializeCluster(flags ...string) {
+	t := cluster.t
+	cluster.runAdminCommand(append([]string{"init", "--tablets", "2"}, flags...)...)
 	cluster.waitForNodes()
 	require.NoError(t, cluster.client.MakeBucket(t.Context(), bucketName, minio.MakeBucketOptions{}))
 	require.NoError(t, cluster.client.MakeBucket(t.Context(), lockedBucket, minio.MakeBucketOptions{ObjectLocking: true}))
-	rule := lifecycle.Rule{ID: "unused", Status: "Enabled", RuleFilter: lifecycle.Filter{Prefix: "unused/"}, Expiration: lifecycle.Expiration{Days: 1}}
-	require.NoError(t, cluster.client.SetBucketLifecycle(t.Context(), bucketName, &lifecycle.Configuration{Rules: []lifecycle.Rule{rule}}))
-	cluster.putObjects("wide/")
-	cluster.runAdminCommand("convert", "--to", "12+3", "--all", "--wait")
+	rules := []lifecycle.Rule{{
+		ID: "unused", Status: "Enabled", RuleFilter: lifecycle.Filter{Prefix: "unused/"}, Expiration: lifecycle.Expiration{Days: 1},
+	}}
+	require.NoError(t, cluster.client.SetBucketLifecycle(t.Context(), bucketName, &lifecycle.Configuration{Rules: rules}))
+}
+
+func (cluster *fixtureCluster) startPausedWave(profile string) {
 	cluster.runAdminCommand("settings", "--conversion-cap", "0.01%")
-	cluster.runAdminCommand("convert", "--to", "6+3", "--all")
+	cluster.runAdminCommand("convert", "--to", profile, "--all")
 	cluster.runAdminCommand("convert", "pause", "--timeout", "3m")
 	cluster.runAdminCommand("settings", "--conversion-cap", "10%")
-	cluster.putObjects("narrow/")
-	cluster.runAdminCommand("metadata", "backup", filepath.Join(cluster.directory, "backup"))
-	stored := fixture{ClusterID: cluster.clusterID, Versions: cluster.readVersions()}
-	cluster.stopNodes()
-	stored.Files = readSparseFiles(t, cluster.directory, func(name string) bool { return !strings.HasPrefix(name, "reserve-") })
-	writeArchive(t, currentFixturePath, stored)
 }
 
 // packFixture requires a collection to move every small row, those of noncurrent and locked versions too.
@@ -62,12 +103,18 @@ func (cluster *fixtureCluster) packFixture(stored fixture) {
 	require.Equal(t, 14, smallRowCount)
 }
 
+// TestWriteFixtures is not parallel, so it ends before any test reads a fixture.
+func TestWriteFixtures(t *testing.T) {
+	if !*shouldWriteFixture {
+		t.Skip("needs -write-fixture")
+	}
+	writeFixture(t)
+	writeFourthParityFixture(t)
+}
+
 // TestStoredFixture fails if this build cannot read what an earlier one has stored.
 func TestStoredFixture(t *testing.T) {
 	acquireClusterSlot(t)
-	if *shouldWriteFixture {
-		writeFixture(t)
-	}
 	paths, err := filepath.Glob(fixturePattern)
 	require.NoError(t, err)
 	require.NotEmpty(t, paths)
@@ -87,7 +134,9 @@ func testStoredFixture(t *testing.T, stored fixture) {
 	require.Equal(t, stored.Versions, cluster.readVersions())
 	cluster.packFixture(stored)
 	cluster.verifyVersions(stored)
-	cluster.addMasterKey()
+	if stored.Features == nil {
+		cluster.addMasterKey()
+	}
 	cluster.putObjects("added/")
 	processes := cluster.processes
 	cluster.stopNodes()
@@ -104,7 +153,7 @@ func testStoredFixture(t *testing.T, stored fixture) {
 	cluster.verifyFixture(stored)
 }
 
-var shouldWriteFixture = flag.Bool("write-fixture", false, "make TestStoredFixture replace "+currentFixturePath+" first")
+var shouldWriteFixture = flag.Bool("write-fixture", false, "make TestWriteFixtures replace the fixtures of the unreleased formats")
 
 // Each fixture is in the middle of a split, so both 6+3 and 12+3 convert.
 func TestStoredFixtureGetsAFourthParity(t *testing.T) {
@@ -135,7 +184,7 @@ func TestStoredFixtureGetsAFourthParity(t *testing.T) {
 			require.Contains(t, fmt.Sprint(status.Warnings), "9 voters tolerates 3 old disks, and 1 absent server in a cold start")
 			cluster.stopNodes()
 
-			if path == paths[len(paths)-1] {
+			if filepath.Base(path) >= "cluster-v3" {
 				cluster.restoreBackupWithThreeParities()
 				cluster.verifyVersions(stored)
 			}
@@ -159,4 +208,47 @@ func (cluster *fixtureCluster) addMasterKey() {
 	cluster.runAdminCommand("encryption", "activate")
 	require.Empty(t, findSecret())
 	cluster.putObject(bucketName, "encrypted", 5000, options)
+}
+
+const fixtureWindow = "22:00-06:00 Europe/Berlin"
+
+func TestStoredFixtureWithAFourthParity(t *testing.T) {
+	acquireClusterSlot(t)
+	paths, err := filepath.Glob(fourthParityPattern)
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	for _, path := range paths {
+		t.Run(strings.TrimSuffix(filepath.Base(path), ".gob.gz"), func(t *testing.T) {
+			stored, cluster := readArchive[fixture](t, path), newFixtureCluster(t)
+			cluster.addNodesForFourthParity()
+			// The voters find each other's new addresses through the seeds.
+			var seeds []string
+			for _, node := range cluster.nodes[:9] {
+				seeds = append(seeds, node.Address)
+			}
+			for index := range cluster.nodes {
+				cluster.nodes[index].Seeds = seeds
+			}
+			cluster.extractFixture(stored)
+			cluster.startNodes()
+			profileBytes := cluster.waitForNodes().LogicalBytesByProfile
+			require.Greater(t, min(profileBytes["6+4"], profileBytes["12+4"]), int64(mebibyte), profileBytes)
+			cluster.verifyVersions(stored)
+			require.Contains(t, cluster.runAdminCommand("settings", "--json"), fixtureWindow)
+
+			cluster.runAdminCommand("settings", "--conversion-window", "always")
+			cluster.runAdminCommand("convert", "--to", "6+4", "--all", "--wait")
+			cluster.runAdminCommand("scrub", "--wait")
+			require.Equal(t, 4, cluster.waitForNodes().MinFaultTolerance)
+			for _, process := range cluster.processes[9:13] {
+				require.NoError(t, process.Process.Kill())
+			}
+			require.Equal(t, stored.Versions, cluster.readVersions())
+			processes := cluster.processes
+			cluster.stopNodes()
+			for _, process := range processes {
+				require.NotContains(t, fmt.Sprint(process.Stderr), "class=repair")
+			}
+		})
+	}
 }

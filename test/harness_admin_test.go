@@ -110,12 +110,16 @@ func (cluster *testCluster) locateObject(key string) admin.ObjectLocation {
 
 // newClusterClient returns a client with the administrator's credentials.
 func (cluster *testCluster) newClusterClient() *mapclient.Client {
-	settings, err := config.LoadAdmin(cluster.readManifest().AdminConfig)
-	require.NoError(cluster.t, err)
+	return newMapClient(cluster.t, cluster.readManifest().AdminConfig)
+}
+
+func newMapClient(t *testing.T, adminConfigPath string) *mapclient.Client {
+	settings, err := config.LoadAdmin(adminConfigPath)
+	require.NoError(t, err)
 	credentials, err := rpc.LoadCredentials(settings.CredentialsFile)
-	require.NoError(cluster.t, err)
+	require.NoError(t, err)
 	client := mapclient.New(rpc.NewClient(credentials, &rpc.Meter{}), settings.Seeds)
-	cluster.t.Cleanup(func() { client.RPC.Close() })
+	t.Cleanup(func() { client.RPC.Close() })
 	return client
 }
 

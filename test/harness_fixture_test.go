@@ -3,11 +3,11 @@ package test
 import (
 	"bytes"
 	"crypto/sha256"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -23,14 +23,13 @@ import (
 
 	"restripe/internal/admin"
 	"restripe/internal/admin/backup"
-	"restripe/internal/base/statefile"
+	"restripe/internal/base/certificate"
 	"restripe/internal/base/topology"
 	"restripe/internal/config"
 	"restripe/internal/control/coordinator/membership"
 	"restripe/internal/devtools/devcluster"
 	"restripe/internal/metadata"
 	"restripe/internal/rpc"
-	"restripe/internal/storage/shardstore"
 )
 
 const (
@@ -38,18 +37,30 @@ const (
 	// currentFixturePath has this build's formats. The other fixtures are those of releases, and are never rewritten.
 	currentFixturePath = "testdata/cluster-v4.gob.gz"
 	fixtureNodeCount   = 15
+	// fourthParityPattern matches the fixtures of 16 nodes with 9 metadata servers.
+	fourthParityPattern     = "testdata/fourth-parity-v*.gob.gz"
+	currentFourthParityPath = "testdata/fourth-parity-v4.gob.gz"
 	// These test-only keys are stored in the fixture, and protect nothing.
 	fixtureAccessKey = "TESTONLYFIXTUREKEY00"
 	fixtureSecretKey = "test-only-secret-of-the-stored-fixture-0"
 	// fixtureHost is an otherwise unused loopback address, because nodes try their stored addresses first.
 	fixtureHost = "127.83.0.1"
+	// generatorHost is in the stored addresses. No test listens on it, so the clusters of one fixture, which have the
+	// same credentials, cannot reach each other.
+	generatorHost = "127.84.0.1"
+	// flashSubdirectory has the journal_directory of each node that has one.
+	flashSubdirectory = "flash"
 )
 
-// fixture is a stopped cluster and its backup. It holds no certificate, so none can expire.
+// fixture is a stopped cluster and its backup.
 type fixture struct {
 	ClusterID string
 	Files     []sparseFile
 	Versions  []fixtureVersion
+	// CredentialFiles are the test-only authority, certificates and master keys. Fixtures 1 to 3 have none.
+	CredentialFiles []sparseFile
+	// Features is nil in fixtures 1 to 3.
+	Features *fixtureFeatures
 }
 
 // fixtureVersion is what clients see of a version.
@@ -62,10 +73,13 @@ type fixtureVersion struct {
 type fixtureCluster struct {
 	t                    *testing.T
 	directory, clusterID string
-	adminConfigPath      string
-	nodes                []config.Server
-	processes            []*exec.Cmd
-	client               *minio.Core
+	host                 string
+	// transport trusts the gateway, which serves HTTPS because SSE-C requires it.
+	transport       *http.Transport
+	adminConfigPath string
+	nodes           []config.Server
+	processes       []*exec.Cmd
+	client          *minio.Core
 }
 
 func (cluster *fixtureCluster) getConfigPath(node config.Server) string {
@@ -163,31 +177,34 @@ func (cluster *fixtureCluster) readVersions() (versions []fixtureVersion) {
 	return versions
 }
 
-// extractFixture replaces the cluster ID, which follows from the certificate authority.
 func (cluster *fixtureCluster) extractFixture(stored fixture) {
 	t := cluster.t
 	require.NoError(t, os.RemoveAll(cluster.directory))
 	writeSparseFiles(t, cluster.directory, stored.Files)
+	if len(stored.CredentialFiles) == 0 {
+		cluster.replaceClusterID(stored)
+		return
+	}
+	cluster.clusterID = stored.ClusterID
+	writeSparseFiles(t, filepath.Dir(cluster.adminConfigPath), stored.CredentialFiles)
+	for index, node := range cluster.nodes {
+		path := filepath.Join(cluster.directory, flashSubdirectory, node.Name)
+		if _, err := os.Stat(path); err == nil {
+			cluster.nodes[index].JournalDirectory = path
+		}
+	}
+}
+
+// replaceClusterID adapts a fixture without credentials to the new authority, from which the cluster ID follows.
+func (cluster *fixtureCluster) replaceClusterID(stored fixture) {
+	t := cluster.t
 	replacer := strings.NewReplacer(stored.ClusterID, cluster.clusterID)
-	listPaths := func(pattern string) []string {
-		paths, err := filepath.Glob(filepath.Join(cluster.directory, pattern))
-		require.NoError(t, err)
-		return paths
-	}
-	for _, path := range listPaths("*/*/" + shardstore.SuperblockNamePrefix + "*") {
-		require.NoError(t, os.Rename(path, replacer.Replace(path)))
-	}
-	for _, path := range listPaths("*/*.json") {
+	paths, err := filepath.Glob(filepath.Join(cluster.directory, "*/*.json"))
+	require.NoError(t, err)
+	for _, path := range paths {
 		content, err := os.ReadFile(path)
 		require.NoError(t, err)
-		content = []byte(replacer.Replace(string(content)))
-		// A state file needs a new checksum. Those of the first three releases have no state field.
-		if envelope := decodeJSON[stateEnvelope](t, string(content)); envelope.State != nil {
-			format := statefile.Format[json.RawMessage]{FileName: filepath.Base(path), Version: envelope.FormatVersion}
-			content, err = format.Encode(envelope.State)
-			require.NoError(t, err)
-		}
-		require.NoError(t, os.WriteFile(path, content, 0o600))
+		require.NoError(t, os.WriteFile(path, []byte(replacer.Replace(string(content))), 0o600))
 	}
 }
 
@@ -219,6 +236,9 @@ func (cluster *fixtureCluster) verifyVersions(stored fixture) {
 	rules, err := cluster.client.GetBucketLifecycle(t.Context(), bucketName)
 	require.NoError(t, err)
 	require.Equal(t, "unused/", rules.Rules[0].RuleFilter.Prefix)
+	if stored.Features != nil {
+		cluster.verifyFeatures(stored.Features)
+	}
 }
 
 // requireInitIsRefused runs init on a seed with a new disk, once the storage nodes have announced themselves.
@@ -259,7 +279,7 @@ func (cluster *fixtureCluster) addNodesForFourthParity() {
 	t.Cleanup(ports.Close)
 	added := cluster.nodes[len(cluster.nodes)-1]
 	added.Name, added.Rack = fmt.Sprintf("n%02d", len(cluster.nodes)), "added"
-	added.Directory, added.Address = filepath.Join(cluster.directory, added.Name), fmt.Sprintf("%s:%d", fixtureHost, ports.BasePort)
+	added.Directory, added.Address = filepath.Join(cluster.directory, added.Name), fmt.Sprintf("%s:%d", cluster.host, ports.BasePort)
 	added.CredentialsFile = config.GetCredentialsPath(configDirectory, added.Name)
 	cluster.nodes = append(cluster.nodes, added)
 	for index := 1; index < 9; index++ {
@@ -300,13 +320,15 @@ func (cluster *fixtureCluster) restoreBackupWithThreeParities() {
 	cluster.waitForNodes()
 }
 
-func newFixtureCluster(t *testing.T) *fixtureCluster {
+func newFixtureCluster(t *testing.T) *fixtureCluster { return newFixtureClusterOnHost(t, fixtureHost) }
+
+func newFixtureClusterOnHost(t *testing.T, host string) *fixtureCluster {
 	ports, err := devcluster.ReservePorts(fixtureNodeCount + 1)
 	require.NoError(t, err)
 	t.Cleanup(ports.Close)
-	formatAddress := func(offset int) string { return fmt.Sprintf("%s:%d", fixtureHost, ports.BasePort+offset) }
+	formatAddress := func(offset int) string { return fmt.Sprintf("%s:%d", host, ports.BasePort+offset) }
 	configDirectory, seeds := t.TempDir(), []string{formatAddress(0)}
-	cluster := &fixtureCluster{t: t, directory: t.TempDir(), adminConfigPath: filepath.Join(configDirectory, "admin.yaml")}
+	cluster := &fixtureCluster{t: t, host: host, directory: t.TempDir(), adminConfigPath: filepath.Join(configDirectory, "admin.yaml")}
 	for index := range fixtureNodeCount {
 		name := fmt.Sprintf("n%02d", index)
 		cluster.nodes = append(cluster.nodes, config.Server{
@@ -322,16 +344,48 @@ func newFixtureCluster(t *testing.T) *fixtureCluster {
 	issued, err := rpc.LoadCredentials(adminConfig.CredentialsFile)
 	require.NoError(t, err)
 	cluster.clusterID = issued.GetClusterID()
-	cluster.client, err = minio.NewCore(cluster.nodes[0].S3Address, &minio.Options{
-		Creds: credentials.NewStaticV4(fixtureAccessKey, fixtureSecretKey, ""), Region: "us-east-1", BucketLookup: minio.BucketLookupPath,
-	})
-	require.NoError(t, err)
+	cluster.enableHTTPS()
+	cluster.client = cluster.newS3Client(fixtureAccessKey, fixtureSecretKey)
 	return cluster
 }
 
-type stateEnvelope struct {
-	FormatVersion int             `json:"format_version"`
-	State         json.RawMessage `json:"state"`
+func (cluster *fixtureCluster) enableHTTPS() {
+	t, directory := cluster.t, cluster.t.TempDir()
+	authorityPEM, serverPEM, err := certificate.GenerateForLoopback()
+	require.NoError(t, err)
+	authorityPath, serverPath := filepath.Join(directory, "ca.pem"), filepath.Join(directory, "gateway.pem")
+	require.NoError(t, config.WriteSecretFile(authorityPath, authorityPEM))
+	require.NoError(t, config.WriteSecretFile(serverPath, serverPEM))
+	cluster.nodes[0].S3CertificateFile = serverPath
+	cluster.transport = &http.Transport{TLSClientConfig: loadTLSConfig(t, authorityPath)}
+	cluster.transport.TLSClientConfig.ServerName = "localhost"
+	t.Cleanup(cluster.transport.CloseIdleConnections)
+}
+
+func (cluster *fixtureCluster) newS3Client(accessKey, secretKey string) *minio.Core {
+	client, err := minio.NewCore(cluster.nodes[0].S3Address, &minio.Options{
+		Creds: credentials.NewStaticV4(accessKey, secretKey, ""), Region: "us-east-1", BucketLookup: minio.BucketLookupPath,
+		Secure: true, Transport: cluster.transport,
+	})
+	require.NoError(cluster.t, err)
+	return client
+}
+
+// captureFixture stops the cluster, and adds its files to stored. The nodes with a journal on flash are killed, so
+// that their journals and write intents stay as a crash leaves them.
+func (cluster *fixtureCluster) captureFixture(stored fixture) fixture {
+	for index, node := range cluster.nodes {
+		if node.JournalDirectory != "" {
+			require.NoError(cluster.t, cluster.processes[index].Process.Kill())
+		}
+	}
+	cluster.stopNodes()
+	stored.ClusterID = cluster.clusterID
+	stored.Files = readSparseFiles(cluster.t, cluster.directory, func(name string) bool { return !strings.HasPrefix(name, "reserve-") })
+	stored.CredentialFiles = readSparseFiles(cluster.t, filepath.Dir(cluster.adminConfigPath), func(name string) bool {
+		return filepath.Ext(name) != ".yaml"
+	})
+	return stored
 }
 
 // addMetadataServers starts servers whose only seed is the fixture's metadata server.
