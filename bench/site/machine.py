@@ -11,7 +11,7 @@ import subprocess
 import sys
 import time
 
-S3_PORT = 9000
+S3_PORT, FIRST_NODE_PORT = 9000, 7100
 SMALL_SIZES = "48KiB-256KiB:60,256KiB-1MiB:40"
 # deploy writes this directory into the nodes' files. Each machine replaces it with one of its own.
 PLACEHOLDER_DIRECTORY = "/site-run-disks"
@@ -57,6 +57,7 @@ def generate_deployment(options):
             lines.append(f"{name} rack={rack} roles={role} disks={disks}\n")
     directory.mkdir(parents=True)
     shutil.copy(options.binary, directory / "restripe")
+    subprocess.run(["go", "build", "-o", directory / "probe", "./probe"], check=True, cwd=pathlib.Path(__file__).parent)
     (directory / "hosts.txt").write_text("".join(lines))
     subprocess.run([directory / "restripe", "deploy", "--dir", directory, "--s3-port", str(S3_PORT), "--link-bandwidth",
                     f"{options.link_mbit}Mbit", directory / "hosts.txt"], check=True, stdout=subprocess.DEVNULL)
@@ -145,13 +146,13 @@ class Machine:
     def read_records(self, kind):
         return [json.loads(line) for line in read_complete_lines(self.data_directory / "records" / f"{kind}.jsonl")]
 
-    def start_process(self, name, arguments, result_name=None):
+    def start_process(self, name, arguments, output_path=None):
         """Starts a background process, unless one of that name is running."""
         if self.find_process(name):
             return
         with contextlib.ExitStack() as files:
             log = files.enter_context(open(self.get_log_path(name), "ab"))
-            output = files.enter_context(open(self.get_result_path(result_name), "wb")) if result_name else log
+            output = files.enter_context(open(output_path, "wb")) if output_path else log
             process = subprocess.Popen([str(argument) for argument in arguments], stdin=subprocess.DEVNULL,
                                        stdout=output, stderr=log, start_new_session=True)
         (self.data_directory / "processes" / name).write_text(f"{process.pid} {read_start_ticks(process.pid)}")
@@ -195,6 +196,12 @@ class Machine:
             (directory / f"{node}.yaml").write_text(text.replace(PLACEHOLDER_DIRECTORY, f"{self.data_directory}/disks"))
             self.start_process(node, [self.binary, "server", "--config", directory / f"{node}.yaml"])
 
+    def start_probe(self):
+        """Samples the counters and goroutines of this machine's nodes."""
+        addresses = [f"127.0.0.1:{FIRST_NODE_PORT + index}" for index in range(len(self.list_nodes()))]
+        self.start_process("probe", [self.site.directory / "probe", "-credentials", self.site.directory / "admin.pem",
+                                     *addresses], output_path=self.data_directory / "records" / "probe.jsonl")
+
     def check_processes(self, names):
         """Fails with the end of the log of the first of names that is not running."""
         for name in names:
@@ -212,10 +219,24 @@ class Machine:
             self.append_record("usage", time=round(time.time(), 1), total_ticks=sum(ticks),
                                busy_ticks=sum(ticks) - ticks[3] - ticks[4] - ticks[7], stolen_ticks=ticks[7],
                                segment_count=int(tcp["InSegs"]) + int(tcp["OutSegs"]),
-                               dial_count=int(tcp["ActiveOpens"]),
+                               dial_count=int(tcp["ActiveOpens"]), retransmission_count=int(tcp["RetransSegs"]),
+                               disk_busy_ms=read_disk_busy_ms(), cpu_wait_ms=read_pressure_ms("cpu"),
                                free_memory_mib=int(memory["MemAvailable:"]) >> 10,
                                free_disk_mib=shutil.disk_usage(self.data_directory).free >> 20)
             time.sleep(1)
+
+
+def read_disk_busy_ms():
+    """Returns the time with I/O in flight, of the device that has had the most."""
+    return max((int(line.split()[12]) for line in pathlib.Path("/proc/diskstats").read_text().splitlines()), default=0)
+
+
+def read_pressure_ms(resource_name):
+    """Returns the time in which some task has waited for the resource, or 0 if the kernel does not count it."""
+    try:
+        return int(pathlib.Path("/proc/pressure", resource_name).read_text().split()[4].removeprefix("total=")) // 1000
+    except OSError:
+        return 0
 
 
 def read_start_ticks(process_id):

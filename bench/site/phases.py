@@ -6,6 +6,7 @@ import time
 
 from machine import StepError, wait_until
 
+CONVERSION_CAP, REPAIR_CAP = 0.1, 0.3
 STATUS_INTERVAL = 4
 ACTION_TIMEOUT = 600
 RACK_LOSS_TIMEOUT = 240
@@ -122,12 +123,30 @@ class Phase:
         self.machine.run_restripe("bench", "delete", *get_deleted_set_flags(self.site), "--deleted", DELETED_SHARE,
                                   timeout=ACTION_TIMEOUT, result_name="delete")
         self.start_profiles()
-        self.machine.run_restripe("gc", "--wait", timeout=ACTION_TIMEOUT)
+        self.record["action_start_time"] = time.time()
+        try:
+            self.machine.run_restripe("gc", "--wait", timeout=ACTION_TIMEOUT)
+        except StepError as error:
+            # The later phases are worth measuring, and the report lists this failure.
+            self.record["unfinished"] = str(error)
 
     def convert_volumes(self, profile):
+        self.start_wave(profile)
+        self.wait_for_wave()
+
+    def convert_without_cap(self, profile):
+        self.machine.run_restripe("settings", "--conversion-cap", "100%")
+        try:
+            self.convert_volumes(profile)
+        finally:
+            self.machine.run_restripe("settings", "--conversion-cap", f"{CONVERSION_CAP:.0%}")
+
+    def start_wave(self, profile):
+        self.record["plan"] = json.loads(self.machine.run_restripe("convert", "--all", "--to", profile, "--dry-run",
+                                                                   "--json"))
+        self.record["action_start_time"] = time.time()
         self.machine.run_restripe("convert", "--all", "--to", profile)
         self.start_profiles()
-        self.wait_for_wave()
 
     def wait_for_wave(self):
         def has_ended():
@@ -135,14 +154,13 @@ class Phase:
             if output:
                 self.record["wave"] = json.loads(output)
             return output and self.record["wave"]["state"] not in ("running", "blocked")
-        wait_until(has_ended, ACTION_TIMEOUT, "the wave has ended", interval=2)
+        wait_until(has_ended, ACTION_TIMEOUT, "the wave has ended", interval=1)
         if self.record["wave"]["state"] != "finished":
             raise StepError(f"the wave is {self.record['wave']['state']}")
 
     def split_through_rack_loss(self):
         """The operator cuts the rack off meanwhile. The phase ends once the wave and the repair have."""
-        self.machine.run_restripe("convert", "--all", "--to", "6+3")
-        self.start_profiles()
+        self.start_wave("6+3")
         rack_machines = {entry["name"] for entry in self.site.machines if entry["rack"] == self.site.lost_rack}
 
         def find_detection():
@@ -163,6 +181,8 @@ ACTIONS = {
     "gc": Phase.collect_garbage,
     "split": lambda phase: phase.convert_volumes("6+3"),
     "merge": lambda phase: phase.convert_volumes("12+3"),
+    "uncapped-split": lambda phase: phase.convert_without_cap("6+3"),
+    "uncapped-merge": lambda phase: phase.convert_without_cap("12+3"),
     "rack-loss": Phase.split_through_rack_loss,
 }
 

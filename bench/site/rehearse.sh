@@ -76,9 +76,9 @@ create_machines
 lost_rack=$("${site[@]}" deploy --binary "$1" --gateways 2 --metadata-servers 14 --racks 17 --nodes-per-machine 2 \
 	--link-mbit 400 --volume-size 24MiB --buckets 20 --data-factor 0.008 --rate-factor 0.2 --window 12 "${@:3}" \
 	$(seq -f machine%g 0 $last_index))
-run_step start && run_step load && run_step clients &&
-	run_step phase baseline packing gc baseline split merge && run_step show 60 &&
-	lose_rack && run_step phase rack-loss merge && run_step finish || echo 'a step has failed' >&2
+run_step start && run_step calibrate && run_step load && run_step clients &&
+	run_step phase baseline packing gc baseline split merge uncapped-split uncapped-merge && run_step show 60 &&
+	lose_rack && run_step phase rack-loss && run_step finish && run_step overload 1 2 4 || echo 'a step has failed' >&2
 run_step collect OUTPUT >/dev/null
 run_step stop
 "${site[@]}" report "$directory/output" | tee "$directory/report.md"

@@ -12,6 +12,7 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
+import calibration
 import collect
 import network
 import phases
@@ -60,6 +61,7 @@ def start_machine(machine, _options):
     machine.start_nodes()
     time.sleep(5)
     machine.check_processes(machine.list_nodes())
+    machine.start_probe()
 
 
 def initialize_cluster(machine):
@@ -89,6 +91,12 @@ def initialize_cluster(machine):
     print(f"all nodes are up, with {status['tablet_count']} tablets and {site.bucket_count} buckets")
 
 
+def calibrate_machine(machine, _options):
+    """Measures the processor, the disk and the network of the idle machines, which are the limits of the report."""
+    if machine.role != "operator":
+        calibration.measure_machine(machine)
+
+
 def load_data(machine, _options):
     """Measures the idle network, and then loads the data."""
     site = machine.site
@@ -104,16 +112,20 @@ def load_data(machine, _options):
         machine.run_restripe("bench", "load", *phases.get_deleted_set_flags(site), timeout=400, result_name="load")
 
 
+def get_client_command(machine, load_factor, duration):
+    return [machine.binary, "bench", "run", *list_data_sets(machine)["small"], "--duration", duration,
+            "--rate", load_factor * sum(REQUEST_RATES.values()) * machine.site.rate_factor, "--put-size", "512KiB",
+            "--mix", ",".join(f"{operation}:{rate}" for operation, rate in REQUEST_RATES.items()),
+            "--zipf", 0 if machine.role_index % 2 else 0.99, "--clean-up=false"]
+
+
 def start_clients(machine, _options):
     """Starts the clients, which run through all phases and between them."""
     site = machine.site
     if machine.role == "gateway":
         samples_path = machine.data_directory / "records" / f"requests-{time.time():.0f}.csv"
-        machine.start_process("run", [
-            machine.binary, "bench", "run", *list_data_sets(machine)["small"], "--duration", CLIENT_DURATION,
-            "--rate", sum(REQUEST_RATES.values()) * site.rate_factor, "--put-size", "512KiB", "--clean-up=false",
-            "--mix", ",".join(f"{operation}:{rate}" for operation, rate in REQUEST_RATES.items()),
-            "--zipf", 0 if machine.role_index % 2 else 0.99, "--samples", samples_path], result_name="run")
+        machine.start_process("run", [*get_client_command(machine, 1, CLIENT_DURATION), "--samples", samples_path],
+                              machine.get_result_path("run"))
         machine.start_worker("transfers", "tcp", TRANSFER_RATE, "inf")
         time.sleep(site.window_seconds / 6)
         machine.check_processes(["run", "transfers"])
@@ -121,7 +133,7 @@ def start_clients(machine, _options):
         machine.start_process("check", [
             machine.binary, "bench", "check", "--endpoints", site.join_endpoints(), "--bucket", "check", "--json",
             "--duration", CLIENT_DURATION, "--concurrency", 1, "--interval", "200ms", "--keys", 16,
-            "--max-size", "2MiB"], result_name="check")
+            "--max-size", "2MiB"], machine.get_result_path("check"))
         machine.append_record("steps", name="clients", time=time.time())
         time.sleep(site.window_seconds / 6)
         machine.check_processes(["check"])
@@ -192,6 +204,24 @@ def finish_run(machine, _options):
     machine.append_record("steps", name="verified", time=time.time())
 
 
+def raise_load(machine, options):
+    """Follows finish, and runs the clients at each multiple of their rate. All machines keep the same schedule."""
+    start_time, seconds = time.time(), machine.site.window_seconds / 4
+    period = 1.4 * seconds
+    for index, factor in enumerate(options.factors):
+        name = f"load{index}-{factor:g}x"
+        if machine.role == "gateway":
+            machine.start_process(name, [
+                *get_client_command(machine, factor, f"{seconds}s"), "--read-back=false", "--request-timeout", "5s",
+                "--samples", machine.data_directory / "records" / f"{name}.csv"], machine.get_result_path(name))
+        elif machine.role == "operator":
+            level_start = start_time + index * period
+            machine.append_record("load_levels", name=name, factor=factor, start_time=level_start + seconds / 5,
+                                  end_time=level_start + seconds)
+        time.sleep(max(0, start_time + (index + 1) * period - time.time()))
+        machine.signal_process(name, signal.SIGTERM)
+
+
 def collect_records(machine, options):
     """Writes the machine's part of the report, its logs and its profiles. It may be repeated."""
     print(f"{collect.collect_records(machine, options.output_directory) >> 10} KiB")
@@ -240,12 +270,14 @@ def parse_options():
     deploy.add_argument("--rate-factor", type=float, default=1, help="multiple of 280 requests/s per gateway")
     deploy.add_argument("--window", type=float, default=60, help="seconds of a baseline, and twice the repair delay")
     add_step("start", start_machine)
+    add_step("calibrate", calibrate_machine)
     add_step("load", load_data)
     add_step("clients", start_clients)
     add_step("phase", follow_phases).add_argument("names", nargs="*", help=", ".join(phases.ACTIONS))
     add_step("show", show_latencies).add_argument("seconds", type=float, help="age of the oldest request")
     add_step("pause-rack", schedule_pause).add_argument("seconds", type=float, help="delay of the pause")
     add_step("finish", finish_run)
+    add_step("overload", raise_load).add_argument("factors", nargs="+", type=float, help="multiples of the clients' rate")
     add_step("collect", collect_records).add_argument("output_directory", type=resolve_path)
     add_step("stop", stop_machine)
     worker = add_step("worker", run_worker)

@@ -8,7 +8,7 @@ import statistics
 from machine import read_complete_lines
 
 MIN_DURATION_US = 15_000
-MAX_REQUEST_COUNT = 30_000
+MAX_REQUEST_COUNT = 100_000
 # Larger reads belong to the read-back and to `bench check`.
 MAX_READ_BYTES = 1 << 20
 PHASE_FIELDS = ("queue_us", "metadata_us", "storage_us", "client_us")
@@ -17,14 +17,15 @@ HEADER = ["Phase", "Reads", "Mean ms", "Queue, metadata, storage, client", "Mean
 
 
 def read_slow_requests(machine, start_time):
-    """Returns the slowest requests that a gateway has logged since start_time."""
+    """Returns the slowest requests that a gateway has logged from start_time to the step finish."""
     requests = []
+    end_time = min((step["time"] for step in machine.read_records("steps") if step["name"] == "finish"), default=math.inf)
     for path in machine.data_directory.rglob("access*.jsonl") if machine.role == "gateway" else []:
         for entry in map(json.loads, read_complete_lines(path)):
             if entry["duration_us"] < MIN_DURATION_US or entry.get("sent_bytes", 0) > MAX_READ_BYTES:
                 continue
             unix_time = datetime.datetime.fromisoformat(entry["time"].replace("Z", "+00:00")).timestamp()
-            if unix_time >= start_time:
+            if start_time <= unix_time < end_time:
                 requests.append({"time": round(unix_time, 3), "has_key": "/" in entry["path"].strip("/"),
                                  **{field: entry.get(field, 0) for field in FIELDS}})
     return sorted(requests, key=lambda request: request["duration_us"])[-MAX_REQUEST_COUNT:]
