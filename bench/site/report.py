@@ -6,12 +6,14 @@ import math
 import statistics
 
 import slow_requests
+from breakdown import Breakdown, get_mean
+from markdown import format_values, print_table
+from phases import CONVERSION_CAP
 
 CLIENT_OPERATIONS = ("get", "list", "put", "delete")
 MAX_REQUEST_MS, MAX_READ_P99_MS, MAX_BASELINE_RATIO = 2000, 50, 1.25
 MAX_HANDOVERS_PER_TABLET, MAX_STATUS_SECONDS = 2, 2
 MIN_CAP_SHARE, MAX_BYTE_RATIO = 0.9, 1.05
-CONVERSION_CAP = 0.1
 # The time of the clients outside all phases, and the time before their start and after their end.
 BETWEEN_PHASES, OUTSIDE_TRAFFIC = "between phases", "start, load, read-back"
 
@@ -35,19 +37,14 @@ class Latencies:
         return self.successes[index] if index < len(self.successes) else math.inf
 
 
-def format_values(values):
-    return ", ".join(f"{value:.0f}" for value in values)
-
-
 def get_median(values):
     """A missing value counts as the worst."""
     return statistics.median(math.inf if math.isnan(value) else value for value in values)
 
 
-def print_table(title, header, rows):
-    print(f"\n## {title}\n")
-    for row in [header, ["---"] * len(header), *rows]:
-        print("| " + " | ".join(str(cell) for cell in row) + " |")
+def format_percentiles(latencies_by_gateway):
+    return format_values(get_median(entry.get_percentile(percentile) for entry in latencies_by_gateway)
+                         for percentile in (50, 99))
 
 
 class Report:
@@ -63,6 +60,8 @@ class Report:
         self.labels = [phase["label"] for phase in self.phases] + [BETWEEN_PHASES]
         step_times = {step["name"]: step["time"] for step in self.operator["steps"]}
         self.traffic_start, self.traffic_end = step_times.get("clients", math.inf), step_times.get("finish", math.inf)
+        self.overload_start = min((level["start_time"] - site.window_seconds / 6
+                                   for level in self.operator["load_levels"]), default=math.inf)
 
     def get_document(self, entry):
         """A machine without a document has no records, which fails the targets that need them."""
@@ -78,7 +77,8 @@ class Report:
     def get_latencies(self, gateway, operation, label):
         """The gateways start and stop their clients a little before or after the operator's machine."""
         labels = {label, OUTSIDE_TRAFFIC} if label == BETWEEN_PHASES else {label}
-        return Latencies(gateway["latencies"].get(operation, {}), lambda second: self.find_label(second) in labels)
+        return Latencies(gateway["latencies"].get(operation, {}),
+                         lambda second: second < self.overload_start and self.find_label(second) in labels)
 
     def add_verdict(self, target, measured, is_met):
         self.verdicts.append((target, measured, "met" if is_met else "**missed**"))
@@ -100,10 +100,10 @@ class Report:
                     format_values(entry.max for entry in requests), f"{requests[0].get_percentile(50):.1f}",
                     *(f"{values[index]:.1f}" for values in p99.values())])
             summary_rows.append([label, format_values(p99["get"]),
-                                 *(f"{get_median(values):.1f}" for values in p99.values())])
+                                 *(format_percentiles(entries) for entries in latencies.values())])
         idle = [Latencies(gateway["latencies"].get("tcp-idle", {}), lambda _: True) for gateway in self.gateways]
-        print_table("p99 in ms",
-                    ["Phase", "GET by gateway", "GET, median gateway", "LIST", "PUT", "DELETE", "Bare TCP"],
+        print_table("p50 and p99 in ms, of the median gateway",
+                    ["Phase", "GET p99 by gateway", "GET", "LIST", "PUT", "DELETE", "Bare TCP"],
                     summary_rows)
         print("\nGateways 1, 3, 5 and so on have Zipf keys, and the others uniform ones. On the idle cluster,"
               f" bare TCP has a p50 of {format_values(entry.get_percentile(50) for entry in idle)} ms,"
@@ -112,6 +112,25 @@ class Report:
                                  "GET p50", "GET p99", "LIST p99", "PUT p99",
                                  "DELETE p99", "Bare TCP p99"], gateway_rows)
         self.add_latency_verdicts(medians, slowest)
+
+    def print_load_levels(self, breakdown):
+        rows = []
+        for level in self.operator["load_levels"]:
+            start, end = math.ceil(level["start_time"]), math.floor(level["end_time"])
+            latencies = {operation: [Latencies(gateway["latencies"].get(operation, {}),
+                                               lambda second: start <= second < end) for gateway in self.gateways]
+                         for operation in CLIENT_OPERATIONS}
+            entries = [entry for entries in latencies.values() for entry in entries]
+            rows.append([level["name"], f"{sum(len(entry.successes) for entry in entries) / (end - start):.0f}",
+                         sum(entry.refusal_count for entry in entries), sum(entry.wrong_count for entry in entries),
+                         format_values(entry.get_percentile(99) for entry in latencies["get"]),
+                         *(format_percentiles(latencies[operation]) for operation in ("get", "list", "put")),
+                         *(f"{get_mean(shares):.0%}, {max(shares):.0%}" for shares in (
+                             [machine.get_cpu_share(start, end) for machine in machines]
+                             for machines in (breakdown.gateways, breakdown.metadata, breakdown.storage)))])
+        print_table("Rising load: p50 and p99 in ms, and CPU of the mean and the busiest machine",
+                    ["Level", "Answered per second", "Refused", "Wrong", "GET p99 by gateway", "GET", "LIST", "PUT",
+                     "Gateway CPU", "Metadata CPU", "Storage CPU"], rows)
 
     def add_latency_verdicts(self, medians, slowest):
         check = self.operator["results"].get("check") or {}
@@ -164,6 +183,7 @@ class Report:
         for document in (self.operator, *self.gateways):
             failures += [f"{document['name']}: {step['error']}" for step in document["steps"] if "error" in step]
         failures += [f"{phase['label']}: {phase['error']}" for phase in self.phases if "error" in phase]
+        failures += [f"{phase['label']}: {phase['unfinished']}" for phase in self.phases if "unfinished" in phase]
         print("".join(f"\n- {failure[:400]}" for failure in failures))
         self.add_verdict("No request is refused or wrong, histories are linearizable, and every step succeeds",
                          f"{totals['refused']} refused, {totals['wrong']} wrong, {len(failures)} failures",
@@ -199,7 +219,7 @@ class Report:
                          "" if detection is None else f"{detection:.0%}"])
             if phase["name"] == "split":
                 self.add_verdict(f"{label}: {MIN_CAP_SHARE:.0%} of the cap", f"{share:.0%}", share >= MIN_CAP_SHARE)
-            if phase["name"] != "merge":
+            if not phase["name"].endswith("merge"):
                 self.add_verdict(f"{label}: bytes sent and read within {MAX_BYTE_RATIO} of the minimum",
                                  f"{ratios[0]:.3f}, {ratios[1]:.3f}",
                                  all(ratio <= MAX_BYTE_RATIO for ratio in ratios[:2]))
@@ -220,7 +240,7 @@ class Report:
                   if 0.1 <= status["wave"]["measured"]["network_bytes"] / total_bytes <= 0.9]
         rate = (steady[-1][1] - steady[0][1]) / (steady[-1][0] - steady[0][0]) if len(steady) > 1 else math.nan
         tail_times = [status["time"] for status in statuses if status["wave"]["progress_fraction"] >= 0.99]
-        return rate, max(0, phase["start_time"] + wave["duration_seconds"] - min(tail_times, default=math.inf))
+        return rate, max(0, phase["action_start_time"] + wave["duration_seconds"] - min(tail_times, default=math.inf))
 
     def list_leader_changes(self):
         """Returns the time, tablet and cause of each election but the first of its tablet."""
@@ -299,11 +319,11 @@ class Report:
                 ticks[0] += sample["busy_ticks"] - previous["busy_ticks"]
                 ticks[1] += sample["total_ticks"] - previous["total_ticks"]
 
-        def format_shares(label, role):
+        def format_cpu_shares(label, role):
             values = [100 * busy / max(1, total) for busy, total in shares[label, role].values()] or [math.nan]
             return f"{statistics.mean(values):.0f}%, {max(values):.0f}%"
         print_table("CPU of the mean and the busiest machine", ["Phase", *roles],
-                    [[label, *(format_shares(label, role) for role in roles)] for label in self.labels])
+                    [[label, *(format_cpu_shares(label, role) for role in roles)] for label in self.labels])
         documents = self.documents.values()
         samples = [sample for document in documents for sample in document["usage"]]
         print(f"\nLeast free memory: {min((sample['free_memory_mib'] for sample in samples), default=0)} MiB."
@@ -319,9 +339,10 @@ class Report:
         """Returns whether all targets are met."""
         node_count = sum(entry["node_count"] for entry in self.site.list_machines("storage"))
         print(f"# Site run: {node_count} storage nodes, {len(self.site.machines)} machines")
-        print_table("Phases", ["Phase", "Seconds"],
-                    [[phase["label"], f"{phase['end_time'] - phase['start_time']:.0f}"] for phase in self.phases])
+        breakdown = Breakdown(self.site, self.documents, self.phases)
+        breakdown.print_tables()
         self.print_latencies()
+        self.print_load_levels(breakdown)
         self.print_slowest_reads()
         self.print_waves()
         self.print_control_plane()

@@ -16,6 +16,7 @@ import calibration
 import collect
 import network
 import phases
+import plot
 import report
 from machine import S3_PORT, SMALL_SIZES, Machine, Site, StepError, generate_deployment, wait_until
 
@@ -285,6 +286,7 @@ def parse_options():
     worker.add_argument("arguments", nargs="*")
     summary = steps.add_parser("report", help="Prints the figures, and exits with 1 if a target is missed.")
     summary.add_argument("directories", nargs="+", type=resolve_path, help="hold the outputs of collect, at any depth")
+    summary.add_argument("--image", type=resolve_path, help="SVG file that receives a plot of the waves")
     options = parser.parse_args()
     if "action" in options and (options.index is None or options.data_directory is None):
         parser.error(f"{options.step} needs --index and --data-directory")
@@ -301,7 +303,10 @@ def run_step(options):
         indexes = [index for index, entry in enumerate(site.machines) if entry["rack"] == site.lost_rack]
         print(f"Indexes of rack {site.lost_rack}, which is to be lost:", *indexes)
     elif options.step == "report":
-        if not report.Report(Site(options.deployment), options.directories).print_report():
+        results = report.Report(Site(options.deployment), options.directories)
+        if options.image:
+            options.image.write_text(plot.draw_waves(results))
+        if not results.print_report():
             raise StepError("a target is missed")
     else:
         machine = Machine(Site(options.deployment), options.index, options.data_directory)
