@@ -345,7 +345,7 @@ func (compactor *Compactor) listVolumes(ctx context.Context) (volumes []packing.
 				VolumeState: *state, CapacityBlocks: allocator.GetCapacityBlocks(clusterMap, &state.Volume),
 				IsClosed:         state.IsSealed || view.Environment.PrecedesCollection(&state.Volume),
 				AwaitsConversion: clusterMap.Wave.IsActive() && entry.AwaitsConversion(),
-				IsUnreadable:     entry.GetFaultTolerance() < 0, IsAuditing: entry.Step.Action == planner.Audit && entry.Step.Reason == "",
+				IsUnreadable:     entry.GetFaultTolerance() < 0, IsAuditing: entry.Step.Action == planner.Audit && entry.Step.Err == nil,
 			})
 		}
 	})

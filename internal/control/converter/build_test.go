@@ -124,7 +124,7 @@ func TestFailingRepairSkipsRowsOnlyIfNoBuilderReachesTheExcludedNode(t *testing.
 	}
 	environment.Map = environment.Map.ApplyDelta(delta)
 	step := planner.Decide(state, environment)
-	require.Equal(t, planner.Begin, step.Action, step.Reason)
+	require.Equal(t, planner.Begin, step.Action, step.Err)
 	state.Volume = *step.Next
 
 	leader, failure, blocks := rpctest.StartEndpoint(t, credentials, topology.Peer{}), &volumeindex.StepFailure{}, shard.NewRanges(0, 1)

@@ -45,7 +45,9 @@ func New(dependencies Dependencies) *Inspector {
 // GetMembership describes the tablet's Raft group and its failing deletions.
 func (inspector *Inspector) GetMembership() (replicaset.Membership, error) {
 	membership, err := replicaset.NewMembership(inspector.Leader)
-	membership.DeletionFailure = inspector.Deletions.GetFailure()
+	if failure := inspector.Deletions.GetFailure(); failure != nil {
+		membership.DeletionFailure = failure.Error()
+	}
 	return membership, err
 }
 
@@ -141,7 +143,7 @@ func (inspector *Inspector) GetSummary(ctx context.Context, request reporting.Su
 	if inspector.Deletions.HasPendingDeletions() {
 		summary.CleanupCount = 1
 	} else {
-		summary.HasFailedDeletions = inspector.Deletions.GetFailure() != ""
+		summary.HasFailedDeletions = inspector.Deletions.GetFailure() != nil
 	}
 	return summary, err
 }

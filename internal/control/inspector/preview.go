@@ -3,6 +3,7 @@ package inspector
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"restripe/internal/base/topology"
@@ -43,6 +44,9 @@ func newNodeSet(ids ...topology.NodeID) map[topology.NodeID]bool {
 	return set
 }
 
+var errUndecodableBlocks = errors.New("its undecodable blocks may need them; first delete the objects that " +
+	"`restripe object damaged --unreadable` lists, and run `restripe gc --wait`")
+
 // PreviewNodes serves reporting.PreviewNodes.
 func (inspector *Inspector) PreviewNodes(ctx context.Context, request reporting.PreviewRequest) (*reporting.Preview, error) {
 	selected, stopped := newNodeSet(request.Nodes...), newNodeSet(slices.Concat(request.Nodes, request.AlsoStopped)...)
@@ -73,11 +77,11 @@ func (inspector *Inspector) PreviewNodes(ctx context.Context, request reporting.
 			})
 			tolerance := planner.GetToleranceWithout(clusterMap, entry.State, func(id topology.NodeID) bool { return stopped[id] })
 			preview.MinTolerance = min(preview.MinTolerance, tolerance)
-			step = planner.Step{IsBlocked: tolerance < reporting.GetRequiredTolerance(request.NeedsMargin && hasOtherLoss), Reason: reporting.DescribeTolerance(tolerance)}
+			step = planner.Step{Err: errors.New(reporting.DescribeTolerance(tolerance))}
+			step.IsBlocked = tolerance < reporting.GetRequiredTolerance(request.NeedsMargin && hasOtherLoss)
 			if len(entry.State.UndecodableBlocks) > 0 {
 				preview.MinTolerance = min(preview.MinTolerance, -1)
-				step = planner.Step{IsBlocked: true, Reason: "its undecodable blocks may need them; first delete the objects that " +
-					"`restripe object damaged --unreadable` lists, and run `restripe gc --wait`"}
+				step = planner.Step{IsBlocked: true, Err: errUndecodableBlocks}
 			}
 		}
 		if step.IsBlocked {

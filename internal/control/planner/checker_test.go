@@ -149,7 +149,7 @@ func (m *model) checkConvergence(expected erasure.Profile) {
 	if m.isDeleted {
 		return
 	}
-	require.Empty(m.t, step.Reason)
+	require.NoError(m.t, step.Err)
 	require.Equal(m.t, expected, m.record.Profile)
 	require.Nil(m.t, m.record.Operation)
 	require.Empty(m.t, m.record.Retiring)

@@ -52,7 +52,7 @@ func (d *decision) drawCohortSlots(isKept, isCandidate func(placement.Node) bool
 
 func (d *decision) isValidCohortPlacement(slots []placement.Node) bool {
 	return !placement.SpansCohorts(slots) && placement.Evaluate(d.Code.DataSlots, d.getWidestProfile(), slots).HasDistinctNodes &&
-		d.checkMovedSlots(slots, d.Profile, d.Map.GetPolicy(slots[0].Cohort).Profile, d.getWidestProfile()).Reason == ""
+		d.checkMovedSlots(slots, d.Profile, d.Map.GetPolicy(slots[0].Cohort).Profile, d.getWidestProfile()) == nil
 }
 
 // preferOwnCohort returns placed, unless that makes the volume shared, and its cohort's nodes with room for only a data slot
@@ -79,7 +79,7 @@ func (d *decision) preferOwnCohort(class qos.Class, profile erasure.Profile, vac
 
 // resolveSharedDrain takes the slots of a drain that span cohorts. If the administrator allows other cohorts, the whole
 // volume moves to one that can hold it. Otherwise only a volume that is already shared proceeds.
-func (d *decision) resolveSharedDrain(shared []placement.Node) (slots []placement.Node, obstacle Step) {
+func (d *decision) resolveSharedDrain(shared []placement.Node) ([]placement.Node, error) {
 	drainedCohorts, allowsOtherCohorts := map[string]bool{}, false
 	for _, entry := range filterShards(d.Shards, d.isDraining) {
 		drainedCohorts[d.Map.Nodes[entry.Node].Cohort] = true
@@ -91,12 +91,12 @@ func (d *decision) resolveSharedDrain(shared []placement.Node) (slots []placemen
 	if allowsOtherCohorts {
 		isInOtherCohort := func(node placement.Node) bool { return !drainedCohorts[node.Cohort] }
 		if slots, isPlaced := d.placeInOneCohort(isInOtherCohort, isInOtherCohort); isPlaced {
-			return slots, Step{}
+			return slots, nil
 		}
 	} else if cohort, isShared := GetPrimaryCohort(d.Map, &d.Volume); !isShared {
-		return nil, d.newShortage("%s: add nodes to it, or pass --allow-other-cohorts", d.Map.GetCohortSize(cohort))
+		return nil, d.newPlacementError("%s: add nodes to it, or pass --allow-other-cohorts", d.Map.GetCohortSize(cohort))
 	}
-	return shared, Step{}
+	return shared, nil
 }
 
 // entersStricterCohort reports whether next is below the policy of a cohort in which the volume has had no slot.

@@ -61,7 +61,7 @@ func TestDrainLeavesItsCohortOnlyIfAllowed(t *testing.T) {
 		m.syncMaps(cluster.NodeDown)
 		step := m.runUntil(planner.Wait)
 		require.True(t, step.IsBlocked)
-		require.Contains(t, step.Reason, "cohort default would keep 14 nodes in 5 racks")
+		require.ErrorContains(t, step.Err, "cohort default would keep 14 nodes in 5 racks")
 		require.Equal(t, wideProfile, m.record.Profile)
 
 		node.intent = crossCohortDrainIntent

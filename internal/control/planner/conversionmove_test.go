@@ -80,7 +80,7 @@ func TestRebalanceKeepsTheHostToleranceOfAPendingMerge(t *testing.T) {
 
 			w := m.startWorker()
 			step, _ := planner.NewRebalancer(w.environment, balance).PlanMove(w.state)
-			require.True(t, step.IsIdle(), "the step is %s %q", step.Action, step.Reason)
+			require.True(t, step.IsIdle(), "the step is %s %v", step.Action, step.Err)
 		})
 	}
 }

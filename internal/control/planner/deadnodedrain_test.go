@@ -30,7 +30,7 @@ func TestDrainFinishesBesideADeadNodeOfAnotherRack(t *testing.T) {
 		step := m.runUntil(planner.Wait)
 		require.NotContains(t, m.record.ListSlotNodes(), drained.ID)
 		if m.record.ContainsShard(func(entry volumemeta.Shard) bool { return entry.Node == drained.ID }) {
-			return fmt.Errorf("the draining node %s keeps a retiring shard: %s", drained.Name, step.Reason)
+			return fmt.Errorf("the draining node %s keeps a retiring shard: %v", drained.Name, step.Err)
 		}
 		return nil
 	}

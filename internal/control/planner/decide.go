@@ -6,6 +6,7 @@ package planner
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -75,8 +76,8 @@ type Step struct {
 	NeedsStoppedJobs bool
 	Next             *volumemeta.Volume
 	Shards           []volumemeta.Shard
-	// Reason says why some necessary work cannot start. IsBlocked means that waiting will not help.
-	Reason    string
+	// Err says why some necessary work cannot start or has failed. IsBlocked means that waiting will not help.
+	Err       error
 	IsBlocked bool
 	// WithoutConversion is nil unless a scheduler has found a conversion blocked; see DecideWithoutConversion.
 	WithoutConversion *Step
@@ -86,7 +87,7 @@ type Step struct {
 func (step Step) OmitBlockedConversion() Step { return *cmp.Or(step.WithoutConversion, &step) }
 
 // IsIdle reports whether the volume has no work, as opposed to work that cannot start.
-func (step Step) IsIdle() bool { return step.Action == Wait && step.Reason == "" }
+func (step Step) IsIdle() bool { return step.Action == Wait && step.Err == nil }
 
 // Environment is what a decision depends on besides the volume.
 type Environment struct {
@@ -100,6 +101,11 @@ type Environment struct {
 	MovingEpoch uint64
 	// FailedActions have just failed on the volume, the latest last. Any other step precedes them, so that they starve none.
 	FailedActions []Action
+}
+
+func (environment Environment) hasWriteFailure(id topology.NodeID) bool {
+	_, hasFailure := environment.WriteFailures[id]
+	return hasFailure
 }
 
 // IsQuarantined reports whether a restore forbids the removal of blocks from the shard.
@@ -218,34 +224,19 @@ func Classify(state volumemeta.VolumeState, environment Environment) Step {
 	return Decide(state, environment)
 }
 
-// selectStep returns the first step that is not a Wait. Otherwise it returns the first Wait that has a
-// reason, preferring one that is blocked.
+// selectStep returns the first step that is not a Wait. Otherwise it returns the first Wait that has an
+// error, preferring one that is blocked.
 func selectStep(rules ...func() Step) (waiting Step) {
 	for _, rule := range rules {
 		step := rule()
 		if step.Action != Wait {
 			return step
 		}
-		if waiting.Reason == "" || step.IsBlocked && !waiting.IsBlocked {
+		if waiting.Err == nil || step.IsBlocked && !waiting.IsBlocked {
 			waiting = step
 		}
 	}
 	return waiting
-}
-
-func newWait(format string, arguments ...any) Step {
-	return Step{Reason: fmt.Sprintf(format, arguments...)}
-}
-
-func newBlocked(format string, arguments ...any) Step {
-	return Step{Reason: fmt.Sprintf(format, arguments...), IsBlocked: true}
-}
-
-// newShortage reports a lack of nodes, which is final unless some node may still come back.
-func (d *decision) newShortage(format string, arguments ...any) Step {
-	step := newBlocked(format, arguments...)
-	step.IsBlocked = !d.Map.HasReturningNode()
-	return step
 }
 
 func (d *decision) getNodeName(id topology.NodeID) string {
@@ -258,13 +249,13 @@ func (d *decision) isUp(entry volumemeta.Shard) bool {
 
 func (d *decision) isUnhealthy(entry volumemeta.Shard) bool { return !d.Map.IsShardHealthy(entry) }
 
-// requireHealthyLayout returns a Wait that names an unhealthy shard of the current layout, if there is one.
-func (d *decision) requireHealthyLayout() (waiting Step, isHealthy bool) {
+// requireHealthyLayout returns an error that names an unhealthy shard of the current layout, if there is one.
+func (d *decision) requireHealthyLayout() error {
 	index := slices.IndexFunc(d.Shards, d.isUnhealthy)
 	if index < 0 {
-		return Step{}, true
+		return nil
 	}
-	return newWait("shard %s on node %s is not healthy", d.Shards[index].Role, d.getNodeName(d.Shards[index].Node)), false
+	return fmt.Errorf("shard %s on node %s is not healthy", d.Shards[index].Role, d.getNodeName(d.Shards[index].Node))
 }
 
 func filterShards(shards []volumemeta.Shard, isSelected func(volumemeta.Shard) bool) []volumemeta.Shard {
@@ -285,7 +276,7 @@ func (d *decision) decideSeal() Step {
 			return change
 		}
 		if d.CreationWave == d.Map.Wave.ID && (d.Now.Sub(d.CreatedAt) < placementSealDelay || slices.Contains(d.MoveDestinations, d.ID)) {
-			return newWait("the volume was placed around unreachable nodes")
+			return newWait(errors.New("the volume was placed around unreachable nodes"))
 		}
 		isConversion = change.Class == qos.ClassConversion
 	}
@@ -357,8 +348,8 @@ func (d *decision) decideScrub() Step {
 	if !d.isScrubDue() && !d.canExtendPartialScrub() {
 		return Step{}
 	}
-	if waiting, isHealthy := d.requireHealthyLayout(); !isHealthy && !d.mayStayUnhealthy() {
-		return waiting
+	if err := d.requireHealthyLayout(); err != nil && !d.mayStayUnhealthy() {
+		return newWait(err)
 	}
 	step := d.newScrubStep()
 	step.Shards = filterShards(d.Shards, d.Map.IsShardHealthy)

@@ -36,7 +36,7 @@ func newMergedModel(t *testing.T) *model {
 func (m *model) requireWait(expectedReason string, expectedBlocked bool) {
 	m.t.Helper()
 	step := m.runUntil(planner.Wait)
-	require.Contains(m.t, step.Reason, expectedReason)
+	require.Contains(m.t, fmt.Sprint(step.Err), expectedReason)
 	require.Equal(m.t, expectedBlocked, step.IsBlocked)
 }
 

@@ -2,6 +2,8 @@ package planner
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
 	"slices"
 
 	"restripe/internal/base/qos"
@@ -50,9 +52,9 @@ func (d *decision) awaitRelocation() Step {
 	}
 	displaced := listDisplacedShards(&d.Volume, d.Map)
 	if index := slices.IndexFunc(displaced, func(entry volumemeta.Shard) bool { return !d.isUp(entry) }); index >= 0 {
-		return newWait("the replaced shards stay until the volume has been relocated: node %s is down", d.getNodeName(displaced[index].Node))
+		return newWait(fmt.Errorf("the replaced shards stay until the volume has been relocated: node %s is down", d.getNodeName(displaced[index].Node)))
 	}
-	return newWait("the replaced shards stay until the volume has been relocated")
+	return newWait(errors.New("the replaced shards stay until the volume has been relocated"))
 }
 
 // assignSlots gives the slot of each of shards to its node, if that is up and in service.
@@ -85,7 +87,7 @@ func (d *decision) decideMoveToOriginalDomains() Step {
 	}
 	for slot := range slots {
 		preferred := d.preferOriginalDomains(qos.ClassConversion, []int{slot}, slots)
-		if slices.Equal(preferred, slots) || d.checkMovedSlots(preferred, d.Profile).Reason != "" {
+		if slices.Equal(preferred, slots) || d.checkMovedSlots(preferred, d.Profile) != nil {
 			continue
 		}
 		if step := d.beginRelocation(shard.ClientUse, preferred); step.Action == Begin {

@@ -112,7 +112,7 @@ func checkOperationDuringRackOutage(t *testing.T, operation string, removesRack 
 		m.publishConfig(next)
 		m.syncMaps(cluster.NodeLost)
 	}
-	require.NotEmpty(t, m.runUntil(planner.Wait).Reason)
+	require.Error(t, m.runUntil(planner.Wait).Err)
 	require.Equal(t, options.profile, m.record.Profile, "a conversion that lowers a tolerance awaits the rack")
 	require.Equal(t, 3, planner.GetFaultTolerance(m.cachedMap, m.readVolumeState()))
 

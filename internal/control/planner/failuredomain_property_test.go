@@ -119,9 +119,9 @@ func (s *topologySimulator) runHistory(eventCount int) {
 	case s.isToleranceRequired && s.canPlaceStripe(narrowProfile) && !isTolerant:
 		s.recordViolation("convergence: the volume does not regain its tolerance")
 	case isPolicyBinding && s.record.Profile != policy.Profile && (!s.isToleranceRequired || s.canPlaceStripe(policy.Profile)):
-		s.recordViolation("policy: the volume does not reach its policy: " + step.Reason)
+		s.recordViolation(fmt.Sprint("policy: the volume does not reach its policy: ", step.Err))
 	case s.record.ContainsShard(func(entry volumemeta.Shard) bool { return s.getNode(entry.Node).intent.IsDraining }):
-		s.recordViolation("drain: an accepted drain does not finish: " + step.Reason)
+		s.recordViolation(fmt.Sprint("drain: an accepted drain does not finish: ", step.Err))
 	}
 }
 
@@ -250,7 +250,7 @@ func (s *topologySimulator) removeDeadNodes() {
 func (s *topologySimulator) drainNodes() {
 	ids, environment := s.selectNodes(), s.getEnvironment()
 	environment.Map = s.rootMap.PreviewNodes(ids, cluster.NewDrainChange(true))
-	if !s.isRemovalAccepted(ids) || planner.PlanDrain(s.readVolumeState(), environment).Reason != "" {
+	if !s.isRemovalAccepted(ids) || planner.PlanDrain(s.readVolumeState(), environment).Err != nil {
 		return
 	}
 	s.recordEvent("drain %d", ids)

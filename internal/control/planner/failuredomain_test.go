@@ -56,7 +56,7 @@ func (m *model) runWithDomainTolerance(domain placement.Domain) {
 		for _, lost := range m.record.Shards {
 			isLost := func(entry volumemeta.Shard) bool { return getDomainName(entry) == getDomainName(lost) }
 			remaining := slices.DeleteFunc(m.listReadableChunks(0), isLost)
-			require.True(m.t, isDecodable(remaining, dataSlotCount, nil), "without %s", getDomainName(lost))
+			require.True(m.t, isDecodable(remaining, dataSlotCount, nil), "without %v", getDomainName(lost))
 		}
 		step := m.decideStep()
 		if step.Action == planner.Wait {
@@ -64,7 +64,7 @@ func (m *model) runWithDomainTolerance(domain placement.Domain) {
 		}
 		m.runThrough(step.Action)
 	}
-	require.True(m.t, m.decideStep().IsIdle(), m.decideStep().Reason)
+	require.True(m.t, m.decideStep().IsIdle(), m.decideStep().Err)
 }
 
 func (m *model) requireMergeOnlyAtLowerDomain() {

@@ -1,7 +1,6 @@
 package planner_test
 
 import (
-	"errors"
 	"testing"
 
 	"restripe/internal/base/knownbug"
@@ -18,7 +17,7 @@ func TestFullClusterRepairsBeyondItsReserves(t *testing.T) {
 	m.syncMaps(cluster.NodeLost)
 	var violation error
 	if step := m.runUntil(planner.Wait); step.IsBlocked {
-		violation = errors.New(step.Reason)
+		violation = step.Err
 	}
 	knownbug.ExpectFailure(t, "K20", violation)
 }

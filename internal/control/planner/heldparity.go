@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"fmt"
 	"slices"
 
 	"restripe/internal/base/qos"
@@ -70,7 +71,7 @@ func (d *decision) beginParityMove() Step {
 	}
 	slots, err := d.placeOldParitySlots()
 	if err != nil {
-		return d.newShortage("the old parity cannot leave its node before the conversion has finished: %v", err)
+		return newWait(d.newPlacementError("the old parity cannot leave its node before the conversion has finished: %w", err))
 	}
 	next := d.CloneVolume()
 	next.Operation = &volumemeta.Operation{Class: qos.ClassRepair, Profile: d.Profile, Move: volumemeta.DrainMove, SpaceUse: new(shard.ClientUse)}
@@ -83,14 +84,14 @@ func (d *decision) beginParityMove() Step {
 		}
 		pending := d.newPendingShard(&next, entry.Role, topology.NodeID(slots[d.Code.GetSlot(entry.Role)].ID))
 		if d.isOutOfService(pending) {
-			return newWait("node %s is out of service", d.getNodeName(pending.Node))
+			return newWait(fmt.Errorf("node %s is out of service", d.getNodeName(pending.Node)))
 		}
 		pending.HasMissedScrub = entry.HasMissedScrub
 		next.Operation.Pending = append(next.Operation.Pending, pending)
 	}
 	d.replaceLostTargets(&next, d.listSlots())
-	if obstacle := d.checkPendingShards(next.Operation); obstacle.Reason != "" {
-		return obstacle
+	if err := d.checkPendingShards(next.Operation); err != nil {
+		return newWait(err)
 	}
 	return Step{Action: Begin, Class: qos.ClassRepair, IsMove: true, Next: &next}
 }

@@ -46,7 +46,7 @@ func (d *decision) resizeSlots(slots []placement.Node, profile erasure.Profile) 
 func (d *decision) getFreeBytes(id topology.NodeID, class qos.Class) int64 {
 	node := d.Map.Nodes[id]
 	switch {
-	case !node.IsUpStorage() || d.WriteFailures[id] != "":
+	case !node.IsUpStorage() || d.hasWriteFailure(id):
 		return -1
 	case class == qos.ClassRepair:
 		return node.RepairFreeBytes
@@ -154,7 +154,7 @@ func (d *decision) beginRepair(profile erasure.Profile, vacated []int) Step {
 		placed, err = fallback.replaceSlots(qos.ClassRepair, profile, vacated)
 	}
 	if err != nil {
-		return d.newShortage("no node with free space can take a lost shard: %v", err)
+		return newWait(d.newPlacementError("no node with free space can take a lost shard: %w", err))
 	}
 	if profile == d.Profile {
 		if preferred := d.preferOriginalDomains(qos.ClassRepair, vacated, placed); !slices.Equal(preferred, placed) {
@@ -259,15 +259,15 @@ func (d *decision) decideConversion() Step {
 	if target == d.Profile {
 		return Step{}
 	}
-	if hold := d.checkConversionHold(); hold.Reason != "" {
-		return hold
+	if err := d.checkConversionHold(); err != nil {
+		return newWait(err)
 	}
-	if waiting, isHealthy := d.requireHealthyLayout(); !isHealthy && lowersTolerance(d.Profile, target) {
-		return waiting
+	if err := d.requireHealthyLayout(); err != nil && lowersTolerance(d.Profile, target) {
+		return newWait(err)
 	}
 	// Another draw of the slots that a suspended conversion has placed would discard its progress.
 	if d.Suspended != nil && d.Suspended.Profile == target && target.ParityCount != d.Profile.ParityCount {
-		if slots := d.assignSlots(d.resizeSlots(d.listSlots(), target), d.Suspended.Pending); d.checkTargetPlacement(target, slots).Reason == "" {
+		if slots := d.assignSlots(d.resizeSlots(d.listSlots(), target), d.Suspended.Pending); d.checkTargetPlacement(target, slots) == nil {
 			return d.beginOperation(qos.ClassConversion, target, slots)
 		}
 	}
@@ -280,7 +280,7 @@ func (d *decision) decideConversion() Step {
 			slots = placed
 		}
 	}
-	if d.checkTargetPlacement(target, slots).Reason == "" {
+	if d.checkTargetPlacement(target, slots) == nil {
 		return d.beginOperation(qos.ClassConversion, target, slots)
 	}
 	return placer.retryForDataSlots(target, func(placer *decision) Step {
@@ -300,15 +300,15 @@ func (d *decision) beginConversionWithMoves(request placement.Request) Step {
 	if relocated, isBetter := placement.Relocate(request); isBetter {
 		slots = relocated
 	}
-	if shortage := d.checkTargetPlacement(target, slots); shortage.Reason != "" {
-		return shortage
+	if err := d.checkTargetPlacement(target, slots); err != nil {
+		return newWait(err)
 	}
 	// A relocation precedes the conversion only if every placement of target also suits the current profile.
 	// Otherwise one operation does both, so that no committed layout has two chunks of a stripe on a node.
 	if isMerge(d.Profile, target) {
 		// A slot in another cohort can cancel or pause the merge, and decideRelocation would then undo the move.
 		if d.isRelocationUseful(d.newVolumeOnSlots(slots), d.listSlots()) {
-			return d.newShortage("too few nodes with free space in the volume's cohorts: %s needs %d", target, target.GetWidth())
+			return newWait(d.newPlacementError("too few nodes with free space in the volume's cohorts: %s needs %d", target, target.GetWidth()))
 		}
 		return d.beginRelocation(shard.GrowthUse, slots)
 	}
@@ -331,9 +331,9 @@ func GetForcedMoveBytes(state volumemeta.VolumeState, environment Environment) (
 }
 
 // checkTargetPlacement requires FailureDomain of a merge, and of any other conversion if the volume survives it now.
-func (d *decision) checkTargetPlacement(target erasure.Profile, slots []placement.Node) Step {
+func (d *decision) checkTargetPlacement(target erasure.Profile, slots []placement.Node) error {
 	if !placement.Evaluate(d.Code.DataSlots, target, slots).HasDistinctNodes {
-		return d.newShortage("too few nodes with free space: %s needs %d", target, target.DataCount+target.ParityCount)
+		return d.newPlacementError("too few nodes with free space: %s needs %d", target, target.DataCount+target.ParityCount)
 	}
 	if lowersTolerance(d.Profile, target) {
 		return d.checkFailureDomain(target, slots, d.Map.FailureDomain)
@@ -342,11 +342,11 @@ func (d *decision) checkTargetPlacement(target erasure.Profile, slots []placemen
 }
 
 // checkFailureDomain refuses slots on which profile tolerates a smaller domain than minDomain.
-func (d *decision) checkFailureDomain(profile erasure.Profile, slots []placement.Node, minDomain placement.Domain) Step {
+func (d *decision) checkFailureDomain(profile erasure.Profile, slots []placement.Node, minDomain placement.Domain) error {
 	if placement.GetToleratedDomain(d.Code.DataSlots, profile, slots) < minDomain {
-		return d.newShortage("too few %ss: %s would not survive the loss of a %[1]s", minDomain, profile)
+		return d.newPlacementError("too few %ss: %s would not survive the loss of a %[1]s", minDomain, profile)
 	}
-	return Step{}
+	return nil
 }
 
 // decideRelocation restores the tolerance of a rack or a host that a repair had to give up, or that added nodes allow.
@@ -418,8 +418,8 @@ func (d *decision) recordOperation(operation *volumemeta.Operation, slots []plac
 	} else {
 		d.replaceLostTargets(&next, slots)
 	}
-	if obstacle := d.checkPendingShards(operation); obstacle.Reason != "" {
-		return obstacle
+	if err := d.checkPendingShards(operation); err != nil {
+		return newWait(err)
 	}
 	return Step{Action: Begin, Class: class, Next: &next}
 }
@@ -452,9 +452,9 @@ func (d *decision) findReusableShard(role erasure.Role, node topology.NodeID, cl
 	return volumemeta.Shard{}, false
 }
 
-func (d *decision) checkPendingShards(operation *volumemeta.Operation) Step {
-	if waiting := d.requireNoMaintenance(operation.Pending); waiting.Reason != "" && operation.Class == qos.ClassConversion {
-		return waiting
+func (d *decision) checkPendingShards(operation *volumemeta.Operation) error {
+	if err := d.requireNoMaintenance(operation.Pending); err != nil && operation.Class == qos.ClassConversion {
+		return err
 	}
 	requiredBytes := map[topology.NodeID]int64{}
 	for _, entry := range operation.Pending {
@@ -465,15 +465,15 @@ func (d *decision) checkPendingShards(operation *volumemeta.Operation) Step {
 		name, use := d.getNodeName(entry.Node), GetSpaceUse(&d.VolumeState, operation, entry.Node)
 		switch freeBytes := d.Map.Nodes[entry.Node].GetFreeBytes(use); {
 		case !d.isUp(entry):
-			return d.newShortage("node %s is %s", name, d.Map.Nodes[entry.Node].GetShardState())
-		case d.WriteFailures[entry.Node] != "":
-			return newBlocked("node %s refuses writes: %s", name, d.WriteFailures[entry.Node])
+			return d.newPlacementError("node %s is %s", name, d.Map.Nodes[entry.Node].GetShardState())
+		case d.hasWriteFailure(entry.Node):
+			return newBlockedError("node %s refuses writes: %s", name, d.WriteFailures[entry.Node])
 		case freeBytes < requiredBytes[entry.Node]:
-			return newBlocked("no space: node %s has %d bytes free for %s, and %d are needed", name, freeBytes, use, requiredBytes[entry.Node])
+			return newBlockedError("no space: node %s has %d bytes free for %s, and %d are needed", name, freeBytes, use, requiredBytes[entry.Node])
 		}
 	}
 	if operation.IsBuilt {
-		return Step{}
+		return nil
 	}
 	return d.checkSources(operation)
 }

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"fmt"
 	"slices"
 
 	"restripe/internal/base/qos"
@@ -26,12 +27,12 @@ func (d *decision) isOutOfService(entry volumemeta.Shard) bool {
 	return !d.Map.Nodes[entry.Node].IsInService()
 }
 
-// requireNoMaintenance returns a Wait that names the node of one of shards that is in maintenance, if there is one.
-func (d *decision) requireNoMaintenance(shards []volumemeta.Shard) Step {
+// requireNoMaintenance returns an error that names the node of one of shards that is in maintenance, if there is one.
+func (d *decision) requireNoMaintenance(shards []volumemeta.Shard) error {
 	if index := slices.IndexFunc(shards, d.isInMaintenance); index >= 0 {
-		return newWait("node %s is in maintenance", d.getNodeName(shards[index].Node))
+		return fmt.Errorf("node %s is in maintenance", d.getNodeName(shards[index].Node))
 	}
-	return Step{}
+	return nil
 }
 
 // listSlotIndexes returns the slots that have a current shard for which isSelected holds.
@@ -49,7 +50,7 @@ func (d *decision) listSlotIndexes(isSelected func(volumemeta.Shard) bool) (inde
 func PlanDrain(state volumemeta.VolumeState, environment Environment) Step {
 	d := &decision{Environment: environment, VolumeState: state}
 	step := d.decideDrain()
-	if step.Reason == "" || d.Map.CanPlaceProfile(d.Profile) {
+	if step.Err == nil || d.Map.CanPlaceProfile(d.Profile) {
 		return step
 	}
 	conversion := d.decideConversion()
@@ -69,7 +70,7 @@ func (d *decision) decideDrain() Step {
 	// The conversion class has no access to the space that is reserved for repair.
 	slots, err := d.replaceSlots(qos.ClassConversion, d.Profile, vacated)
 	if err != nil {
-		return d.newShortage("too few other nodes with free space: %v", err)
+		return newWait(d.newPlacementError("too few other nodes with free space: %w", err))
 	}
 	if preferred := d.preferOriginalDomains(qos.ClassConversion, vacated, slots); !slices.Equal(preferred, slots) {
 		if step := d.beginDrain(preferred); step.Action == Begin {
@@ -92,26 +93,26 @@ func (d *decision) decideDrain() Step {
 
 // beginDrain moves the volume to slots, unless they lower a tolerance or leave its cohort without permission.
 func (d *decision) beginDrain(slots []placement.Node) Step {
-	obstacle := d.checkMovedSlots(slots, d.Profile, d.Map.GetTargetProfile(&d.Volume))
-	if obstacle.Reason == "" && placement.SpansCohorts(slots) {
-		slots, obstacle = d.resolveSharedDrain(slots)
+	err := d.checkMovedSlots(slots, d.Profile, d.Map.GetTargetProfile(&d.Volume))
+	if err == nil && placement.SpansCohorts(slots) {
+		slots, err = d.resolveSharedDrain(slots)
 	}
-	if obstacle.Reason != "" {
-		return obstacle
+	if err != nil {
+		return newWait(err)
 	}
 	return d.beginMove(volumemeta.DrainMove, slots)
 }
 
 // checkMovedSlots refuses slots that are worse than the current ones for one of profiles.
-func (d *decision) checkMovedSlots(slots []placement.Node, profiles ...erasure.Profile) Step {
+func (d *decision) checkMovedSlots(slots []placement.Node, profiles ...erasure.Profile) error {
 	current := d.listSlots()
 	for _, profile := range profiles {
 		before, after := placement.Evaluate(d.Code.DataSlots, profile, current), placement.Evaluate(d.Code.DataSlots, profile, slots)
 		if before.HasDistinctNodes && !after.HasDistinctNodes {
-			return d.newShortage("too few other nodes with free space: %s needs %d", profile, profile.DataCount+profile.ParityCount)
+			return d.newPlacementError("too few other nodes with free space: %s needs %d", profile, profile.DataCount+profile.ParityCount)
 		}
 		if d.Map.FailureDomain == placement.RackDomain && before.IsRackTolerant && !after.IsRackTolerant {
-			return d.newShortage("too few other racks: %s would not survive the loss of a rack", profile)
+			return d.newPlacementError("too few other racks: %s would not survive the loss of a rack", profile)
 		}
 	}
 	return d.checkFailureDomain(d.Profile, slots, min(d.Map.FailureDomain, d.Map.GetToleratedDomain(&d.Volume)))

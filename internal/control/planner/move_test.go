@@ -94,7 +94,7 @@ func TestDrainIsBlockedWithTheReason(t *testing.T) {
 		m.syncMaps(cluster.NodeDown)
 		step := m.runUntil(planner.Wait)
 		require.True(t, step.IsBlocked)
-		require.Contains(t, step.Reason, expectedReason)
+		require.ErrorContains(t, step.Err, expectedReason)
 	}
 }
 
@@ -143,7 +143,7 @@ func (m *model) checkDrainKeepsTolerance(node *modelNode, domain placement.Domai
 		require.Equal(m.t, 3, planner.GetFaultTolerance(m.cachedMap, m.readVolumeState()))
 		require.Equal(m.t, domain, m.cachedMap.GetToleratedDomain(&m.record.Volume))
 	}
-	require.Empty(m.t, m.decideStep().Reason)
+	require.NoError(m.t, m.decideStep().Err)
 	m.checkConvergence(narrowProfile)
 	m.requireNoShardOn(node)
 }
@@ -187,7 +187,7 @@ func TestDrainProceedsWhileWaveIsPaused(t *testing.T) {
 		node := m.getSlotNode(slot)
 		node.intent = drainIntent
 		m.syncMaps(cluster.NodeDown)
-		require.Contains(t, m.runUntil(planner.Wait).Reason, "paused")
+		require.ErrorContains(t, m.runUntil(planner.Wait).Err, "paused")
 		m.requireNoShardOn(node)
 		m.convertTo(narrowProfile)
 		m.checkConvergence(narrowProfile)
@@ -214,7 +214,7 @@ func TestMergeKeepsOldParityDuringMaintenance(t *testing.T) {
 	m.getSlotNode(0).intent = maintenanceIntent
 	m.syncMaps(cluster.NodeDown)
 	m.convertTo(wideProfile)
-	require.Contains(t, m.runUntil(planner.Wait).Reason, "in maintenance")
+	require.ErrorContains(t, m.runUntil(planner.Wait).Err, "in maintenance")
 	require.NotEmpty(t, m.record.Retiring)
 }
 

@@ -1,6 +1,8 @@
 package planner
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 
 	"restripe/internal/base/qos"
@@ -18,7 +20,7 @@ import (
 func (d *decision) hasFailedTarget(operation *volumemeta.Operation) bool {
 	return slices.ContainsFunc(operation.Pending, func(entry volumemeta.Shard) bool {
 		hasSlot := slices.ContainsFunc(d.Shards, func(current volumemeta.Shard) bool { return current.Node == entry.Node })
-		return d.isDraining(entry) && !hasSlot && !operation.IsRepair() || entry.Damage != volumemeta.Intact || d.WriteFailures[entry.Node] != "" ||
+		return d.isDraining(entry) && !hasSlot && !operation.IsRepair() || entry.Damage != volumemeta.Intact || d.hasWriteFailure(entry.Node) ||
 			d.Map.Nodes[entry.Node].GetShardState().NeedsRebuild() || !d.isUp(entry) && operation.Class == qos.ClassRepair && !d.canWaitForTarget(entry)
 	})
 }
@@ -71,7 +73,7 @@ func (d *decision) decideAbort() Step {
 // blocksOtherRepair reports whether a repair has lost too many sources to continue, while other shards of the volume, as in
 // another stripe, could be repaired without it.
 func (d *decision) blocksOtherRepair(operation *volumemeta.Operation) bool {
-	if operation.IsBuilt || !MaySkipBlocks(&d.Volume, d.Map) || d.checkSources(operation).Reason == "" {
+	if operation.IsBuilt || !MaySkipBlocks(&d.Volume, d.Map) || d.checkSources(operation) == nil {
 		return false
 	}
 	aborted := *d
@@ -90,21 +92,21 @@ func (d *decision) abortOperation(maySuspend bool) volumemeta.Volume {
 	return next
 }
 
-// checkConversionHold returns a Wait if a pause or the conversion window keeps the volume's conversion from progressing.
+// checkConversionHold fails if a pause or the conversion window keeps the volume's conversion from progressing.
 // Only a pause also holds the old parity of one that has committed.
-func (d *decision) checkConversionHold() Step {
+func (d *decision) checkConversionHold() error {
 	switch {
 	case d.Map.IsVolumePaused(&d.Volume):
-		return newWait("the conversion is paused")
+		return errConversionPaused
 	case d.Map.IsVolumeAwaitingWindow(&d.Volume):
-		return newWait("the conversion window is closed")
+		return errors.New("the conversion window is closed")
 	}
-	return Step{}
+	return nil
 }
 
 // isPaused reports whether operation, which may be nil, is a conversion that checkConversionHold stops.
 func (d *decision) isPaused(operation *volumemeta.Operation) bool {
-	return operation != nil && operation.Class == qos.ClassConversion && d.checkConversionHold().Reason != ""
+	return operation != nil && operation.Class == qos.ClassConversion && d.checkConversionHold() != nil
 }
 
 // decideDiscard drops a suspended conversion that will not be resumed.
@@ -178,14 +180,14 @@ func resumeConversion(next *volumemeta.Volume) {
 func (d *decision) decideProgress() Step {
 	operation := d.Operation
 	if d.isPaused(operation) {
-		return d.checkConversionHold()
+		return newWait(d.checkConversionHold())
 	}
 	if index := slices.IndexFunc(operation.Pending, func(entry volumemeta.Shard) bool { return !d.isUp(entry) }); index >= 0 {
-		return newWait("node %s is down", d.getNodeName(operation.Pending[index].Node))
+		return newWait(fmt.Errorf("node %s is down", d.getNodeName(operation.Pending[index].Node)))
 	}
 	if !operation.IsBuilt {
-		if obstacle := d.checkSources(operation); obstacle.Reason != "" {
-			return obstacle
+		if err := d.checkSources(operation); err != nil {
+			return newWait(err)
 		}
 		return Step{Action: Build, Class: operation.Class, IsMove: operation.IsMove(), Shards: d.ListBuildTargets()}
 	}
@@ -201,28 +203,28 @@ func (d *decision) decideProgress() Step {
 	return Step{Action: Commit, Class: operation.Class, IsMove: operation.IsMove(), Next: next}
 }
 
-// checkSources returns a Wait if the pending shards cannot be built now. A conversion or a move also waits for a node
+// checkSources fails if the pending shards cannot be built now. A conversion or a move also waits for a node
 // that is down if it would move more bytes without it. That node returns, or it is gone after the repair delay.
-func (d *decision) checkSources(operation *volumemeta.Operation) Step {
+func (d *decision) checkSources(operation *volumemeta.Operation) error {
 	// With every data shard at hand a plan exists, and finding it would be most of a decision's cost.
 	if !d.ContainsShard(func(entry volumemeta.Shard) bool { return !d.isUp(entry) || entry.Damage != volumemeta.Intact }) {
-		return Step{}
+		return nil
 	}
 	usable := listUsableSources(&d.Volume, d.Map)
 	index := slices.IndexFunc(usable, func(entry volumemeta.Shard) bool { return !d.isUp(entry) })
 	plan, err := d.planBuild(operation, filterShards(usable, d.isUp))
 	if err != nil {
 		if operation.IsRepair() && (d.Usage.GetMaxUsedSlots() == 0 || index < 0 && d.mayRepairNarrowRows(operation, usable) || d.mayReadExcludedNodes(operation)) {
-			return Step{}
+			return nil
 		}
-		return d.newShortage("too few shards are reachable to decode the volume")
+		return d.newPlacementError("too few shards are reachable to decode the volume")
 	}
 	if !operation.IsRepair() && index >= 0 {
 		if best, err := d.planBuild(operation, usable); err == nil && best.Cost != plan.Cost {
-			return newWait("node %s is down", d.getNodeName(usable[index].Node))
+			return fmt.Errorf("node %s is down", d.getNodeName(usable[index].Node))
 		}
 	}
-	return Step{}
+	return nil
 }
 
 // listUsableSources includes the shards of nodes that are only down.

@@ -52,7 +52,7 @@ func TestUnbuildableInconsistentParityDoesNotBlockAnotherStripe(t *testing.T) {
 		}
 		m.syncMaps(cluster.NodeLost)
 		step := m.decideStep()
-		require.Equal(t, planner.Begin, step.Action, step.Reason)
+		require.Equal(t, planner.Begin, step.Action, step.Err)
 		require.Len(t, step.Next.Operation.Pending, 1)
 		require.Equal(t, erasure.NewDataRole(6), step.Next.Operation.Pending[0].Role)
 	}

@@ -2,6 +2,7 @@ package planner
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"slices"
 
@@ -81,7 +82,7 @@ func (rebalancer *Rebalancer) addBytes(id topology.NodeID, byteCount int64) {
 	}
 }
 
-// PlanMove returns the step that begins the volume's move and the bytes that it copies. The step is a Wait with a reason
+// PlanMove returns the step that begins the volume's move and the bytes that it copies. The step is a Wait with an error
 // if the volume cannot move yet, and one without if it need not move. A shared volume first returns to its primary cohort.
 func (rebalancer *Rebalancer) PlanMove(state volumemeta.VolumeState) (step Step, movedBytes int64) {
 	d := &decision{Environment: rebalancer.environment, VolumeState: state}
@@ -133,7 +134,7 @@ func (rebalancer *Rebalancer) placeInPrimaryCohort(d *decision, slots []placemen
 // would undo the move. checkMovedSlots omits this, because no merge undoes a drain.
 func (d *decision) losesMergeHostTolerance(slots []placement.Node) bool {
 	target := d.Map.GetTargetProfile(&d.Volume)
-	return isMerge(d.Profile, target) && d.checkTargetPlacement(target, slots).Reason != "" && d.checkTargetPlacement(target, d.listSlots()).Reason == ""
+	return isMerge(d.Profile, target) && d.checkTargetPlacement(target, slots) != nil && d.checkTargetPlacement(target, d.listSlots()) == nil
 }
 
 // beginRebalanceMove suspends a paused conversion, as a drain does. It waits for any other work on the volume.
@@ -141,14 +142,14 @@ func (d *decision) beginRebalanceMove(slots []placement.Node) Step {
 	if d.isPaused(d.Operation) {
 		d.Volume = d.abortOperation(true)
 	}
-	if waiting, isHealthy := d.requireHealthyLayout(); !isHealthy {
-		return waiting
+	if err := d.requireHealthyLayout(); err != nil {
+		return newWait(err)
 	}
-	if blocked := d.requireDecodableBlocks(); blocked.IsBlocked {
-		return blocked
+	if err := d.requireDecodableBlocks(); err != nil {
+		return newWait(err)
 	}
 	if d.Operation != nil || d.Suspended != nil && !d.isPaused(d.Suspended) || d.hasShardsToRetire() {
-		return newWait("an earlier operation has not finished")
+		return newWait(errors.New("an earlier operation has not finished"))
 	}
 	return d.beginMove(volumemeta.RebalanceMove, slots)
 }
@@ -171,7 +172,7 @@ func (rebalancer *Rebalancer) selectTarget(d *decision, slots []placement.Node, 
 		}
 		moved := slices.Clone(slots)
 		moved[slot] = node.GetPlacementNode()
-		if d.checkMovedSlots(moved, d.Profile, d.Map.GetTargetProfile(&d.Volume), d.getWidestProfile()).Reason == "" && !d.losesMergeHostTolerance(moved) {
+		if d.checkMovedSlots(moved, d.Profile, d.Map.GetTargetProfile(&d.Volume), d.getWidestProfile()) == nil && !d.losesMergeHostTolerance(moved) {
 			return id
 		}
 	}

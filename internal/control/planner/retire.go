@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"errors"
 	"slices"
 
 	"restripe/internal/base/qos"
@@ -29,14 +30,14 @@ func (d *decision) decideRetire() Step {
 	if !d.hasShardsToRetire() {
 		return d.awaitRelocation()
 	}
-	if waiting, isHealthy := d.requireHealthyLayout(); !isHealthy {
-		return waiting
+	if err := d.requireHealthyLayout(); err != nil {
+		return newWait(err)
 	}
-	if blocked := d.requireDecodableBlocks(); blocked.IsBlocked {
-		return blocked
+	if err := d.requireDecodableBlocks(); err != nil {
+		return newWait(err)
 	}
-	if waiting := d.requireNoMaintenance(d.Shards); waiting.Reason != "" {
-		return waiting
+	if err := d.requireNoMaintenance(d.Shards); err != nil {
+		return newWait(err)
 	}
 	// A restore cannot tell whether a current shard or a retiring one of its role is intact, and leaves such a volume never scrubbed.
 	if d.Verified.Time.IsZero() || d.Verified.IsPartial {
@@ -46,14 +47,16 @@ func (d *decision) decideRetire() Step {
 		return Step{Action: Retire, Shards: d.Shards}
 	}
 	step := Step{Action: Retire, Shards: d.Shards, IsConversion: true}
-	hold := d.checkRetirementHold()
-	if hold.Reason == "" && d.needsDisplacedParity() {
-		if hold = d.awaitRelocation(); hold.Action != Wait {
+	hold := newWait(d.checkRetirementHold())
+	if hold.Err == nil && d.needsDisplacedParity() {
+		hold = d.awaitRelocation()
+		if hold.Action != Wait {
 			return hold
 		}
 	}
-	if hold.Reason != "" {
-		if step = d.decideRetireLeaving(hold); step.Action != RetireLeaving {
+	if hold.Err != nil {
+		step = d.decideRetireLeaving(hold)
+		if step.Action != RetireLeaving {
 			return step
 		}
 	}
@@ -63,15 +66,15 @@ func (d *decision) decideRetire() Step {
 	return step
 }
 
-// checkRetirementHold returns a Wait if the parity of RetiringProfile must stay, however healthy the current layout is.
-func (d *decision) checkRetirementHold() Step {
+// checkRetirementHold fails if the parity of RetiringProfile must stay, however healthy the current layout is.
+func (d *decision) checkRetirementHold() error {
 	switch {
 	case d.Map.IsVolumePaused(&d.Volume):
-		return newWait("the conversion is paused")
+		return errConversionPaused
 	case lowersTolerance(*d.RetiringProfile, d.Profile) && lowersTolerance(d.Map.GetTargetProfile(&d.Volume), d.Profile):
-		return newWait("the policy needs the retiring parity again")
+		return errors.New("the policy needs the retiring parity again")
 	}
-	return Step{}
+	return nil
 }
 
 // decideRetireOfCopies ends a repair or a move before a conversion begins, which may have to wait for long.
@@ -91,8 +94,8 @@ func (d *decision) needsConversionScrub() bool {
 // the waiting volumes does not fill the disks. decideRetire remains the check that safety depends on.
 func (d *decision) decideVerifiedConversion() Step {
 	step := d.decideWithUnscrubbedShards((*decision).decideConversion)
-	if blocked := d.requireDecodableBlocks(); step.Action == Begin && blocked.IsBlocked {
-		return blocked
+	if err := d.requireDecodableBlocks(); step.Action == Begin && err != nil {
+		return newWait(err)
 	}
 	if step.Action == Begin && lowersTolerance(d.Profile, step.Next.Operation.Profile) && d.needsConversionScrub() {
 		return d.newScrubStep()

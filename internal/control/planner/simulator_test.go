@@ -361,7 +361,7 @@ func (s *simulator) recoverCluster() {
 	s.syncMaps(pickElement(s.random, []cluster.NodeState{cluster.NodeDown, cluster.NodeLost}))
 	step := s.runUntil(planner.Wait)
 	if !s.isDeleted && (s.record.Profile != s.cachedMap.GetTargetProfile(&s.record.Volume) || len(s.record.Retiring) > 0) {
-		require.NotEmpty(s.t, step.Reason, "the volume has work left and gives no reason")
+		require.Error(s.t, step.Err, "the volume has work left and gives no reason")
 	}
 	for slices.ContainsFunc(s.nodes, s.isRecoverable) {
 		s.recoverNode()

@@ -55,7 +55,7 @@ func TestConversionUsesNodesWithoutRoomForAParitySlot(t *testing.T) {
 	}
 	m.syncMaps(cluster.NodeLost)
 	step := m.runUntil(planner.Wait)
-	require.Equal(t, narrowProfile, m.record.Profile, step.Reason)
+	require.Equal(t, narrowProfile, m.record.Profile, step.Err)
 	require.True(t, planner.IsRackTolerant(m.rootMap, &m.record.Volume))
 }
 

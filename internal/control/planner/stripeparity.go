@@ -92,8 +92,8 @@ func (d *decision) beginStripeParity(slot int) Step {
 		next.Operation.Pending = append(next.Operation.Pending, d.newPendingShard(&next, role, node))
 	}
 	d.replaceLostTargets(&next, d.listSlots())
-	if obstacle := d.checkPendingShards(next.Operation); obstacle.Reason != "" {
-		return obstacle
+	if err := d.checkPendingShards(next.Operation); err != nil {
+		return newWait(err)
 	}
 	return Step{Action: Begin, Class: qos.ClassRepair, Next: &next}
 }

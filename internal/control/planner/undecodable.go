@@ -20,12 +20,12 @@ import (
 // maxDecodeBlocks is the size of a Decode step.
 const maxDecodeBlocks = 256
 
-// requireDecodableBlocks returns a blocked Wait if the volume has an undecodable block.
-func (d *decision) requireDecodableBlocks() Step {
+// requireDecodableBlocks fails if the volume has an undecodable block.
+func (d *decision) requireDecodableBlocks() error {
 	if len(d.UndecodableBlocks) == 0 {
-		return Step{}
+		return nil
 	}
-	return newBlocked("%s cannot be decoded: see `restripe object damaged --unreadable`", english.Plural(int(d.UndecodableBlocks.CountBlocks()), "block", ""))
+	return newBlockedError("%s cannot be decoded: see `restripe object damaged --unreadable`", english.Plural(int(d.UndecodableBlocks.CountBlocks()), "block", ""))
 }
 
 // MaySkipBlocks reports whether the operation of volume may skip undecodable blocks. It first waits for a node that is

@@ -1,6 +1,7 @@
 package planner_test
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -52,7 +53,7 @@ func TestClosedWindowHoldsOnlyConversions(t *testing.T) {
 			}
 			step := m.runUntil(planner.Wait)
 			if !test.isConverted {
-				require.Equal(t, planner.Step{Reason: "the conversion window is closed"}, step)
+				require.Equal(t, planner.Step{Err: errors.New("the conversion window is closed")}, step)
 				require.Equal(t, wideProfile, m.record.Profile)
 				require.Equal(t, 3, planner.GetFaultTolerance(m.cachedMap, m.readVolumeState()))
 				require.False(t, planner.IsScrubOverdue(&m.record.Volume, planner.Environment{Map: m.cachedMap, Now: m.now}))
@@ -60,7 +61,7 @@ func TestClosedWindowHoldsOnlyConversions(t *testing.T) {
 				m.setWindowClosed(false)
 				step = m.runUntil(planner.Wait)
 			}
-			require.True(t, step.IsIdle(), step.Reason)
+			require.True(t, step.IsIdle(), step.Err)
 			require.Equal(t, narrowProfile, m.record.Profile)
 			require.Empty(t, m.record.Retiring)
 		})

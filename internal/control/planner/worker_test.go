@@ -94,7 +94,7 @@ func (m *model) runUntil(expected planner.Action) planner.Step {
 		if w.step.Action == expected || m.isDeleted {
 			return w.step
 		}
-		require.NotEqual(m.t, planner.Wait, w.step.Action, "expected %s, but the volume waits: %q", expected, w.step.Reason)
+		require.NotEqual(m.t, planner.Wait, w.step.Action, "expected %s, but the volume waits: %v", expected, w.step.Err)
 		w.runRemainingPhases()
 	}
 	m.t.Fatalf("livelock: no %s within %d steps; the next is %s", expected, maxStepCount, m.decideStep().Action)

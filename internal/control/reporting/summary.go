@@ -122,10 +122,14 @@ func (backlog Backlog) IsBlocked() bool {
 
 // AddVolume adds one volume.
 func (backlog *Backlog) AddVolume(id shard.VolumeID, step planner.Step) {
+	var reason string
+	if step.Err != nil {
+		reason = step.Err.Error()
+	}
 	if step.IsBlocked {
-		backlog.AddBacklog(Backlog{VolumeCount: 1, BlockedCount: 1, Blocked: []BlockedVolume{{id.String(), step.Reason}}})
+		backlog.AddBacklog(Backlog{VolumeCount: 1, BlockedCount: 1, Blocked: []BlockedVolume{{id.String(), reason}}})
 	} else {
-		backlog.AddBacklog(Backlog{VolumeCount: 1, WaitReason: step.Reason})
+		backlog.AddBacklog(Backlog{VolumeCount: 1, WaitReason: reason})
 	}
 }
 

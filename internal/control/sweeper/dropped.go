@@ -149,14 +149,11 @@ func (tracker *DeletionTracker) HasPendingDeletions() bool {
 	return isPending
 }
 
-// GetFailure returns the message of the latest pass's error, or an empty string.
-func (tracker *DeletionTracker) GetFailure() string {
+// GetFailure returns the error of the latest pass.
+func (tracker *DeletionTracker) GetFailure() error {
 	tracker.mutex.Lock()
 	defer tracker.mutex.Unlock()
-	if tracker.lastFailure == nil {
-		return ""
-	}
-	return tracker.lastFailure.Error()
+	return tracker.lastFailure
 }
 
 func (tracker *DeletionTracker) needsPassLocked() bool {

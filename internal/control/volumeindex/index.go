@@ -8,6 +8,7 @@ package volumeindex
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"reflect"
 	"slices"
@@ -320,7 +321,7 @@ func (view *View) UpdateDecisions(environment planner.Environment, failures map[
 			entry.HasTriedRepair, entry.layout = false, nil
 		}
 		if entry.layout == nil || hasFitChanged || isAffectedByConfig(entry) || environment.Now.Sub(entry.decidedAt) > maxAge ||
-			hasCapacityChanged && entry.Step.Reason != "" ||
+			hasCapacityChanged && entry.Step.Err != nil ||
 			!entry.layout.isRackTolerant && (len(changedNodes) > 0 || hasCapacityChanged && mayRelocate(entry.State.Profile)) {
 			entry.updateReclaimedEpoch(view.scheduledEpoch)
 			staleEntries = append(staleEntries, entry)
@@ -329,7 +330,7 @@ func (view *View) UpdateDecisions(environment planner.Environment, failures map[
 	view.limiter.runBulkVisit(staleEntries, func(entry *Entry) { entry.decideStep(environment, failures[entry.State.ID]) })
 }
 
-// decideStep makes failure, if not nil, the reason of a step that is not a Wait.
+// decideStep makes failure, if not nil, the error of a step that is not a Wait.
 func (entry *Entry) decideStep(environment planner.Environment, failure *StepFailure) {
 	decide := planner.Classify
 	if entry.HasTriedRepair {
@@ -338,7 +339,7 @@ func (entry *Entry) decideStep(environment planner.Environment, failure *StepFai
 	environment.FailedActions = failure.ListYieldingActions()
 	step := decide(entry.State, environment)
 	if failure != nil && step.Action != planner.Wait {
-		step.Reason, step.IsBlocked = failure.Cause.Error(), failure.blocksAction(step.Action, environment.Map)
+		step.Err, step.IsBlocked = failure.Cause, failure.blocksAction(step.Action, environment.Map)
 	}
 	// A conversion whose lease is refused aborts, and so holds back as little as one that cannot begin.
 	isRefused := step.Class == qos.ClassConversion && failure != nil && errors.Is(failure.Cause, errkind.NoSpace)
@@ -401,13 +402,16 @@ func (index *Index) VisitVolumes(ctx context.Context, mapVersion uint64, visit f
 
 // ExplainWait adds to a move that cannot begin the reason why the volume's other work stands still, if it does.
 func (entry *Entry) ExplainWait(move planner.Step) planner.Step {
-	if move.Action == planner.Wait && !move.IsBlocked && entry.Step.Reason != "" && entry.Step.Reason != move.Reason {
-		move.Reason, move.IsBlocked = move.Reason+": "+entry.Step.Reason, entry.Step.IsBlocked
+	if move.Action == planner.Wait && !move.IsBlocked && move.Err != nil && entry.Step.Err != nil {
+		// The move may wait for the same reason, which is then not repeated.
+		if move.Err.Error() != entry.Step.Err.Error() {
+			move.Err, move.IsBlocked = fmt.Errorf("%w: %w", move.Err, entry.Step.Err), entry.Step.IsBlocked
+		}
 	}
 	return move
 }
 
 // IsRepairDue is true for a repair that has not failed. Moves stand still while their tablet has one.
 func (entry *Entry) IsRepairDue() bool {
-	return entry.Step.Class == qos.ClassRepair && !entry.Step.IsMove && entry.Step.Reason == ""
+	return entry.Step.Class == qos.ClassRepair && !entry.Step.IsMove && entry.Step.Err == nil
 }

@@ -127,7 +127,7 @@ func (summary *volumeSummary) addBacklogs(clusterMap *cluster.Map, state volumem
 	if isReclaiming || state.HasFreedRows || awaitsSeal || planner.NeedsTrim(state, clusterMap) {
 		// Any other blocked step yields to those of the collection.
 		isBlocked := step.IsBlocked && (isReclaiming || step.Action == planner.Punch || step.Action == planner.Trim)
-		summary.collection.AddVolume(state.ID, planner.Step{Reason: step.Reason, IsBlocked: isBlocked})
+		summary.collection.AddVolume(state.ID, planner.Step{Err: step.Err, IsBlocked: isBlocked})
 	}
 }
 
@@ -144,7 +144,8 @@ func (summary *volumeSummary) addWaveProgress(clusterMap *cluster.Map, state vol
 	case state.RetiringProfile != nil:
 		summary.retiringBytes = state.Usage.LogicalBytes
 	case target != requested:
-		step = planner.Step{IsBlocked: true, Reason: fmt.Sprintf("mixed cohorts: the volume also has nodes in a cohort that requires %s", target)}
+		err := fmt.Errorf("mixed cohorts: the volume also has nodes in a cohort that requires %s", target)
+		step = planner.Step{Err: err, IsBlocked: true}
 	}
 	summary.conversion.AddVolume(state.ID, step)
 	for _, entry := range state.Shards {

@@ -167,6 +167,6 @@ func TestExclusionAddsNoFailureToAVolumeWithScatteredLosses(t *testing.T) {
 		state.ShardCount++
 	}
 	step := planner.Decide(state, planner.Environment{Map: (&cluster.Map{}).ApplyDelta(delta)})
-	require.Equal(t, planner.Begin, step.Action, step.Reason)
+	require.Equal(t, planner.Begin, step.Action, step.Err)
 	require.Len(t, step.Next.Operation.Pending, lostCount+1)
 }
