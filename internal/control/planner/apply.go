@@ -72,7 +72,8 @@ func commitOperation(volume *volumemeta.Volume) *volumemeta.Volume {
 		// Verified does not cover a shard of the new layout, so a whole scrub is due, and precedes any retirement.
 		next.Verified.Time, next.Scrub = time.Time{}, nil
 	}
-	if next.Profile = operation.Profile; next.Profile != volume.Profile {
+	next.Profile = operation.Profile
+	if next.Profile != volume.Profile {
 		next.IsNarrowed = false
 		// After two conversions without a retirement, the stronger of the earlier profiles is at stake.
 		if previous := volume.RetiringProfile; previous == nil || !lowersTolerance(*previous, next.Profile) {
@@ -131,10 +132,11 @@ func ApplyRetire(volume *volumemeta.Volume, environment Environment, findings Fi
 
 // ApplyRetireLeaving is ApplyRetire for a volume whose old parity must stay.
 func ApplyRetireLeaving(state volumemeta.VolumeState, environment Environment, findings Findings) *volumemeta.Volume {
-	d, next := &decision{Environment: environment, VolumeState: state}, ApplyAudit(&state.Volume, environment, findings)
-	if findings.confirmsAll(d.listStayingShards()) {
-		d.Volume = *next
-		if next.Retiring = d.listHeldShards(); len(next.Retiring) == 0 {
+	view, next := &volumeView{Environment: environment, VolumeState: state}, ApplyAudit(&state.Volume, environment, findings)
+	if findings.confirmsAll(listStayingShards(view)) {
+		view.Volume = *next
+		next.Retiring = listHeldShards(view)
+		if len(next.Retiring) == 0 {
 			next.RetiringProfile = nil
 		}
 	}
@@ -205,7 +207,8 @@ func ApplyScrub(volume *volumemeta.Volume, environment Environment, findings Fin
 		}
 		started.IsPartial, started.ShardNumbers = true, numbers
 	}
-	if next.Scrub = (&volumemeta.ScrubProgress{Started: started, NextBlock: batch.EndBlock}); batch.IsLast {
+	next.Scrub = &volumemeta.ScrubProgress{Started: started, NextBlock: batch.EndBlock}
+	if batch.IsLast {
 		next.Verified, next.Scrub, next.HasUnscrubbedDamage = started, nil, started.IsPartial
 	}
 	return next

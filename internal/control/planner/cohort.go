@@ -20,23 +20,19 @@ func GetPrimaryCohort(clusterMap *cluster.Map, volume *volumemeta.Volume) (cohor
 	return cohort, placement.SpansCohorts(slots)
 }
 
-func (d *decision) getWidestProfile() erasure.Profile {
-	return erasure.Profile{DataCount: d.Code.DataSlots, ParityCount: d.Profile.ParityCount}
-}
-
 // placeInOneCohort keeps the slots for which isKept holds, and gives the others to nodes for which isCandidate holds.
 // It fails unless all slots end up on distinct nodes of one cohort, and are spread over racks as well as now.
-func (d *decision) placeInOneCohort(isKept, isCandidate func(placement.Node) bool) (slots []placement.Node, isPlaced bool) {
-	if slots, isPlaced = d.drawCohortSlots(isKept, isCandidate); !isPlaced {
-		if placer := d.newDataSlotPlacer(d.Profile); placer != nil {
-			return placer.drawCohortSlots(isKept, isCandidate)
+func (p *placer) placeInOneCohort(isKept, isCandidate func(placement.Node) bool) (slots []placement.Node, isPlaced bool) {
+	if slots, isPlaced = p.drawCohortSlots(isKept, isCandidate); !isPlaced {
+		if nodes := p.newDataSlotPlacer(p.Profile); nodes != nil {
+			return nodes.drawCohortSlots(isKept, isCandidate)
 		}
 	}
 	return slots, isPlaced
 }
 
-func (d *decision) drawCohortSlots(isKept, isCandidate func(placement.Node) bool) (slots []placement.Node, isPlaced bool) {
-	request := d.newPlacementRequest(qos.ClassConversion, d.Profile, d.listSlots())
+func (p *placer) drawCohortSlots(isKept, isCandidate func(placement.Node) bool) (slots []placement.Node, isPlaced bool) {
+	request := p.newPlacementRequest(qos.ClassConversion, p.Profile, p.listSlots())
 	request.Candidates = slices.DeleteFunc(request.Candidates, func(node placement.Node) bool { return !isCandidate(node) })
 	for slot, node := range request.Current {
 		if !isKept(node) || slices.Contains(request.Current[:slot], node) {
@@ -44,34 +40,34 @@ func (d *decision) drawCohortSlots(isKept, isCandidate func(placement.Node) bool
 		}
 	}
 	slots, err := placement.PlaceSlots(request)
-	if err != nil || !d.isValidCohortPlacement(slots) {
+	if err != nil || !p.isValidCohortPlacement(slots) {
 		return nil, false
 	}
-	return d.assignLargeParityNodes(request, slots, d.isValidCohortPlacement)
+	return p.assignLargeParityNodes(request, slots, p.isValidCohortPlacement)
 }
 
-func (d *decision) isValidCohortPlacement(slots []placement.Node) bool {
-	return !placement.SpansCohorts(slots) && placement.Evaluate(d.Code.DataSlots, d.getWidestProfile(), slots).HasDistinctNodes &&
-		d.checkMovedSlots(slots, d.Profile, d.Map.GetPolicy(slots[0].Cohort).Profile, d.getWidestProfile()) == nil
+func (p *placer) isValidCohortPlacement(slots []placement.Node) bool {
+	return !placement.SpansCohorts(slots) && placement.Evaluate(p.Code.DataSlots, p.getWidestProfile(), slots).HasDistinctNodes &&
+		checkMovedSlots(p.volumeView, slots, p.Profile, p.Map.GetPolicy(slots[0].Cohort).Profile, p.getWidestProfile()) == nil
 }
 
 // preferOwnCohort returns placed, unless that makes the volume shared, and its cohort's nodes with room for only a data slot
 // give a placement that is as good for profile and for a later merge.
-func (d *decision) preferOwnCohort(class qos.Class, profile erasure.Profile, vacated []int, placed []placement.Node) []placement.Node {
-	cohort, isShared := GetPrimaryCohort(d.Map, &d.Volume)
+func (p *placer) preferOwnCohort(class qos.Class, profile erasure.Profile, vacated []int, placed []placement.Node) []placement.Node {
+	cohort, isShared := GetPrimaryCohort(p.Map, &p.Volume)
 	if isShared || !placement.SpansCohorts(placed) {
 		return placed
 	}
-	placer := *d
-	placer.requiredCohort = cohort
-	retried, err := placer.placeOnSmallerNodes(class, profile, vacated, placement.ErrTooFewNodes)
-	if err != nil || !d.hasRoomForMovedSlots(class, profile, retried) {
+	nodes := *p
+	nodes.requiredCohort = cohort
+	retried, err := nodes.placeOnSmallerNodes(class, profile, vacated, placement.ErrTooFewNodes)
+	if err != nil || !p.hasCapacityForMovedSlots(class, profile, retried) {
 		return placed
 	}
-	merged := erasure.Profile{DataCount: d.Code.DataSlots, ParityCount: profile.ParityCount}
-	before, after := placement.Evaluate(d.Code.DataSlots, merged, placed), placement.Evaluate(d.Code.DataSlots, merged, retried)
+	merged := erasure.Profile{DataCount: p.Code.DataSlots, ParityCount: profile.ParityCount}
+	before, after := placement.Evaluate(p.Code.DataSlots, merged, placed), placement.Evaluate(p.Code.DataSlots, merged, retried)
 	if before.HasDistinctNodes && !after.HasDistinctNodes || before.IsRackTolerant && !after.IsRackTolerant ||
-		placement.GetToleratedDomain(d.Code.DataSlots, profile, retried) < placement.GetToleratedDomain(d.Code.DataSlots, profile, placed) {
+		placement.GetToleratedDomain(p.Code.DataSlots, profile, retried) < placement.GetToleratedDomain(p.Code.DataSlots, profile, placed) {
 		return placed
 	}
 	return retried
@@ -79,31 +75,31 @@ func (d *decision) preferOwnCohort(class qos.Class, profile erasure.Profile, vac
 
 // resolveSharedDrain takes the slots of a drain that span cohorts. If the administrator allows other cohorts, the whole
 // volume moves to one that can hold it. Otherwise only a volume that is already shared proceeds.
-func (d *decision) resolveSharedDrain(shared []placement.Node) ([]placement.Node, error) {
+func resolveSharedDrain(view *volumeView, shared []placement.Node) ([]placement.Node, error) {
 	drainedCohorts, allowsOtherCohorts := map[string]bool{}, false
-	for _, entry := range filterShards(d.Shards, d.isDraining) {
-		drainedCohorts[d.Map.Nodes[entry.Node].Cohort] = true
+	for _, entry := range filterShards(view.Shards, view.isDraining) {
+		drainedCohorts[view.Map.Nodes[entry.Node].Cohort] = true
 	}
 	// The drain that has made a cohort too small speaks for the earlier drains of that cohort too.
-	for _, node := range d.Map.Nodes {
+	for _, node := range view.Map.Nodes {
 		allowsOtherCohorts = allowsOtherCohorts || node.Intent.AllowsOtherCohorts && drainedCohorts[node.Cohort]
 	}
 	if allowsOtherCohorts {
 		isInOtherCohort := func(node placement.Node) bool { return !drainedCohorts[node.Cohort] }
-		if slots, isPlaced := d.placeInOneCohort(isInOtherCohort, isInOtherCohort); isPlaced {
+		if slots, isPlaced := newPlacer(view).placeInOneCohort(isInOtherCohort, isInOtherCohort); isPlaced {
 			return slots, nil
 		}
-	} else if cohort, isShared := GetPrimaryCohort(d.Map, &d.Volume); !isShared {
-		return nil, d.newPlacementError("%s: add nodes to it, or pass --allow-other-cohorts", d.Map.GetCohortSize(cohort))
+	} else if cohort, isShared := GetPrimaryCohort(view.Map, &view.Volume); !isShared {
+		return nil, view.newPlacementError("%s: add nodes to it, or pass --allow-other-cohorts", view.Map.GetCohortSize(cohort))
 	}
 	return shared, nil
 }
 
 // entersStricterCohort reports whether next is below the policy of a cohort in which the volume has had no slot.
-func (d *decision) entersStricterCohort(next *volumemeta.Volume) bool {
+func entersStricterCohort(view *volumeView, next *volumemeta.Volume) bool {
 	return slices.ContainsFunc(next.Shards, func(entry volumemeta.Shard) bool {
-		cohort := d.Map.Nodes[entry.Node].Cohort
-		return cluster.CombineProfiles(next.Profile, d.Map.GetPolicy(cohort).Profile) != next.Profile &&
-			!slices.ContainsFunc(d.Shards, func(current volumemeta.Shard) bool { return d.Map.Nodes[current.Node].Cohort == cohort })
+		cohort := view.Map.Nodes[entry.Node].Cohort
+		return cluster.CombineProfiles(next.Profile, view.Map.GetPolicy(cohort).Profile) != next.Profile &&
+			!slices.ContainsFunc(view.Shards, func(current volumemeta.Shard) bool { return view.Map.Nodes[current.Node].Cohort == cohort })
 	})
 }

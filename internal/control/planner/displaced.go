@@ -30,67 +30,52 @@ func listDisplacedByRepair(volume *volumemeta.Volume, clusterMap *cluster.Map) [
 }
 
 // survivesWithDisplacedShards reports whether the current shards on slots, with displaced, survive any domain's loss.
-func (d *decision) survivesWithDisplacedShards(slots []placement.Node, displaced []volumemeta.Shard) bool {
-	shards := slices.Concat(d.newVolumeOnSlots(slots).Shards, displaced)
-	return len(listFatalDomains(d.Map, d.Code.DataSlots, shards, d.Map.FailureDomain)) == 0
-}
-
-// hasShardsToRetire is false if all retiring shards are displaced ones.
-func (d *decision) hasShardsToRetire() bool {
-	return d.RetiringProfile != nil || len(d.Retiring) > len(listDisplacedShards(&d.Volume, d.Map))
+func survivesWithDisplacedShards(view *volumeView, slots []placement.Node, displaced []volumemeta.Shard) bool {
+	shards := slices.Concat(view.newVolumeOnSlots(slots).Shards, displaced)
+	return len(listFatalDomains(view.Map, view.Code.DataSlots, shards, view.Map.FailureDomain)) == 0
 }
 
 // needsDisplacedParity reports whether the displaced shards include old parity, which only RetiringProfile can keep.
-func (d *decision) needsDisplacedParity() bool {
-	return slices.ContainsFunc(listDisplacedShards(&d.Volume, d.Map), func(entry volumemeta.Shard) bool { return !containsRole(d.Shards, entry) })
+func needsDisplacedParity(view *volumeView) bool {
+	return slices.ContainsFunc(listDisplacedShards(&view.Volume, view.Map), func(entry volumemeta.Shard) bool { return !containsRole(view.Shards, entry) })
 }
 
 // awaitRelocation returns the step of a volume whose displaced shards hold back its retirement.
-func (d *decision) awaitRelocation() Step {
-	if step := d.decideWithUnscrubbedShards((*decision).decideRelocation); step.Action == Begin {
+func awaitRelocation(view *volumeView) Step {
+	if step := decideWithUnscrubbedShards(view, decideRelocation); step.Action == Begin {
 		return step
 	}
-	displaced := listDisplacedShards(&d.Volume, d.Map)
-	if index := slices.IndexFunc(displaced, func(entry volumemeta.Shard) bool { return !d.isUp(entry) }); index >= 0 {
-		return newWait(fmt.Errorf("the replaced shards stay until the volume has been relocated: node %s is down", d.getNodeName(displaced[index].Node)))
+	displaced := listDisplacedShards(&view.Volume, view.Map)
+	if index := slices.IndexFunc(displaced, func(entry volumemeta.Shard) bool { return !view.isUp(entry) }); index >= 0 {
+		return newWait(fmt.Errorf("the replaced shards stay until the volume has been relocated: node %s is down", view.getNodeName(displaced[index].Node)))
 	}
 	return newWait(errors.New("the replaced shards stay until the volume has been relocated"))
 }
 
-// assignSlots gives the slot of each of shards to its node, if that is up and in service.
-func (d *decision) assignSlots(slots []placement.Node, shards []volumemeta.Shard) []placement.Node {
-	for _, entry := range shards {
-		if d.isUp(entry) && !d.isOutOfService(entry) {
-			slots[d.Code.GetSlot(entry.Role)] = d.Map.Nodes[entry.Node].GetPlacementNode()
-		}
-	}
-	return slots
-}
-
 // findOriginalSlots returns the slots from before a repair, if they restore the volume's tolerance. That needs no copy.
-func (d *decision) findOriginalSlots() (slots []placement.Node, isBetter bool) {
-	displaced := listDisplacedByRepair(&d.Volume, d.Map)
+func findOriginalSlots(view *volumeView) (slots []placement.Node, isBetter bool) {
+	displaced := listDisplacedByRepair(&view.Volume, view.Map)
 	if len(displaced) == 0 {
 		return nil, false
 	}
-	slots = d.assignSlots(d.listSlots(), filterShards(displaced, d.Map.IsShardHealthy))
-	return slots, placement.Evaluate(d.Code.DataSlots, d.Profile, slots).HasDistinctNodes &&
-		placement.GetToleratedDomain(d.Code.DataSlots, d.Profile, slots) > d.Map.GetToleratedDomain(&d.Volume)
+	slots = view.assignSlots(view.listSlots(), filterShards(displaced, view.Map.IsShardHealthy))
+	return slots, placement.Evaluate(view.Code.DataSlots, view.Profile, slots).HasDistinctNodes &&
+		placement.GetToleratedDomain(view.Code.DataSlots, view.Profile, slots) > view.Map.GetToleratedDomain(&view.Volume)
 }
 
 // decideMoveToOriginalDomains moves a slot that a repair had to place against preferOriginalDomains, once a suitable node has joined.
 // The shard that it replaces is displaced too, so the volume survives from then on, and the move is not repeated.
-func (d *decision) decideMoveToOriginalDomains() Step {
-	displaced, slots := listDisplacedByRepair(&d.Volume, d.Map), d.listSlots()
-	if len(displaced) == 0 || d.survivesWithDisplacedShards(slots, displaced) {
+func decideMoveToOriginalDomains(view *volumeView) Step {
+	displaced, slots := listDisplacedByRepair(&view.Volume, view.Map), view.listSlots()
+	if len(displaced) == 0 || survivesWithDisplacedShards(view, slots, displaced) {
 		return Step{}
 	}
 	for slot := range slots {
-		preferred := d.preferOriginalDomains(qos.ClassConversion, []int{slot}, slots)
-		if slices.Equal(preferred, slots) || d.checkMovedSlots(preferred, d.Profile) != nil {
+		preferred := newPlacer(view).preferOriginalDomains(qos.ClassConversion, []int{slot}, slots)
+		if slices.Equal(preferred, slots) || checkMovedSlots(view, preferred, view.Profile) != nil {
 			continue
 		}
-		if step := d.beginRelocation(shard.ClientUse, preferred); step.Action == Begin {
+		if step := beginRelocation(view, shard.ClientUse, preferred); step.Action == Begin {
 			return step
 		}
 	}
@@ -99,27 +84,27 @@ func (d *decision) decideMoveToOriginalDomains() Step {
 
 // preferOriginalDomains returns placed, unless only other nodes for the vacated slots let the volume survive the loss
 // of any failure domain once the nodes of its displaced shards return.
-func (d *decision) preferOriginalDomains(class qos.Class, vacated []int, placed []placement.Node) []placement.Node {
-	displaced := listDisplacedByRepair(&d.Volume, d.Map)
-	if len(vacated) == 0 || len(displaced) == 0 || d.survivesWithDisplacedShards(placed, displaced) {
+func (p *placer) preferOriginalDomains(class qos.Class, vacated []int, placed []placement.Node) []placement.Node {
+	displaced := listDisplacedByRepair(&p.Volume, p.Map)
+	if len(vacated) == 0 || len(displaced) == 0 || survivesWithDisplacedShards(p.volumeView, placed, displaced) {
 		return placed
 	}
 	// The shard with the lowest number is the original one of its slot, and is assigned last.
 	slices.SortFunc(displaced, func(left, right volumemeta.Shard) int { return cmp.Compare(right.Number, left.Number) })
 	originals := map[int]placement.Node{}
 	for _, entry := range displaced {
-		originals[d.Code.GetSlot(entry.Role)] = d.Map.Nodes[entry.Node].GetPlacementNode()
+		originals[p.Code.GetSlot(entry.Role)] = p.Map.Nodes[entry.Node].GetPlacementNode()
 	}
-	request, current := d.newPlacementRequest(class, d.Profile, placed), d.listSlots()
+	request, current := p.newPlacementRequest(class, p.Profile, placed), p.listSlots()
 	for _, slot := range vacated {
 		request.Candidates = omitNode(request.Candidates, current[slot])
 	}
-	minDomain := placement.GetToleratedDomain(d.Code.DataSlots, d.Profile, placed)
+	minDomain := placement.GetToleratedDomain(p.Code.DataSlots, p.Profile, placed)
 	for _, mayMoveCopies := range []bool{false, true} {
 		slots, err := placeBesideOriginals(request, vacated, originals, mayMoveCopies)
-		if err == nil && placement.Evaluate(d.Code.DataSlots, d.Profile, slots).HasDistinctNodes &&
-			placement.GetToleratedDomain(d.Code.DataSlots, d.Profile, slots) >= minDomain &&
-			d.survivesWithDisplacedShards(slots, displaced) {
+		if err == nil && placement.Evaluate(p.Code.DataSlots, p.Profile, slots).HasDistinctNodes &&
+			placement.GetToleratedDomain(p.Code.DataSlots, p.Profile, slots) >= minDomain &&
+			survivesWithDisplacedShards(p.volumeView, slots, displaced) {
 			return slots
 		}
 	}

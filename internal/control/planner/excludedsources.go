@@ -28,6 +28,6 @@ func ListExcludedSources(volume *volumemeta.Volume, operation *volumemeta.Operat
 }
 
 // mayReadExcludedNodes lets a repair that needs no such node go first, because it is possible that no builder reaches them.
-func (d *decision) mayReadExcludedNodes(operation *volumemeta.Operation) bool {
-	return len(ListExcludedSources(&d.Volume, operation, d.Map, d.Usage.GetMaxUsedSlots())) > 0 && !d.canBeginCompleteRepair(filterShards(listUsableSources(&d.Volume, d.Map), d.isUp))
+func mayReadExcludedNodes(view *volumeView, operation *volumemeta.Operation) bool {
+	return len(ListExcludedSources(&view.Volume, operation, view.Map, view.Usage.GetMaxUsedSlots())) > 0 && !canBeginCompleteRepair(view, filterShards(listUsableSources(&view.Volume, view.Map), view.isUp))
 }

@@ -1,14 +1,11 @@
 package planner
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 
 	"restripe/internal/base/qos"
 	"restripe/internal/base/topology"
-	"restripe/internal/cluster"
-	"restripe/internal/erasure"
 	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/placement"
 	"restripe/internal/shard"
@@ -17,54 +14,54 @@ import (
 // hasFailedTarget is false for a target that has only restarted: an audit precedes the commit. It is false too for
 // one that is down, so that the work on it is kept until it is lost, unless a repair cannot wait for it.
 // Only a repair goes on with a draining target that has no slot of the volume.
-func (d *decision) hasFailedTarget(operation *volumemeta.Operation) bool {
+func hasFailedTarget(view *volumeView, operation *volumemeta.Operation) bool {
 	return slices.ContainsFunc(operation.Pending, func(entry volumemeta.Shard) bool {
-		hasSlot := slices.ContainsFunc(d.Shards, func(current volumemeta.Shard) bool { return current.Node == entry.Node })
-		return d.isDraining(entry) && !hasSlot && !operation.IsRepair() || entry.Damage != volumemeta.Intact || d.hasWriteFailure(entry.Node) ||
-			d.Map.Nodes[entry.Node].GetShardState().NeedsRebuild() || !d.isUp(entry) && operation.Class == qos.ClassRepair && !d.canWaitForTarget(entry)
+		hasSlot := slices.ContainsFunc(view.Shards, func(current volumemeta.Shard) bool { return current.Node == entry.Node })
+		return view.isDraining(entry) && !hasSlot && !operation.IsRepair() || entry.Damage != volumemeta.Intact || view.hasWriteFailure(entry.Node) ||
+			view.Map.Nodes[entry.Node].GetShardState().NeedsRebuild() || !view.isUp(entry) && operation.Class == qos.ClassRepair && !canWaitForTarget(view, entry)
 	})
 }
 
 // canWaitForTarget is false for a node in maintenance, which never becomes lost, and if the next loss would be fatal.
-func (d *decision) canWaitForTarget(entry volumemeta.Shard) bool {
-	return !d.isInMaintenance(entry) && GetFaultTolerance(d.Map, d.VolumeState) >= 1
+func canWaitForTarget(view *volumeView, entry volumemeta.Shard) bool {
+	return !view.isInMaintenance(entry) && GetFaultTolerance(view.Map, view.VolumeState) >= 1
 }
 
-func (d *decision) isObsolete(operation *volumemeta.Operation) bool {
+func isObsolete(view *volumeView, operation *volumemeta.Operation) bool {
 	if operation.IsMove() {
-		return d.isMoveObsolete(operation)
+		return isMoveObsolete(view, operation)
 	}
-	return operation.Class == qos.ClassConversion && (d.Map.GetTargetProfile(&d.Volume) != operation.Profile || d.Profile == operation.Profile)
+	return operation.Class == qos.ClassConversion && (view.Map.GetTargetProfile(&view.Volume) != operation.Profile || view.Profile == operation.Profile)
 }
 
-// isUseless is false for a conversion whose failed targets are all lost and about to be repaired; see replaceLostTargets.
-func (d *decision) isUseless(operation *volumemeta.Operation) bool {
-	if d.isObsolete(operation) {
+// shouldAbortOperation is false for a conversion whose failed targets are all lost and about to be repaired; see replaceLostTargets.
+func shouldAbortOperation(view *volumeView, operation *volumemeta.Operation) bool {
+	if isObsolete(view, operation) {
 		return true
 	}
-	if !d.hasFailedTarget(operation) {
+	if !hasFailedTarget(view, operation) {
 		return false
 	}
 	survivors := *operation
-	survivors.Pending = filterShards(operation.Pending, func(entry volumemeta.Shard) bool { return !d.Map.Nodes[entry.Node].GetShardState().NeedsRebuild() })
-	return operation.Class != qos.ClassConversion || d.hasFailedTarget(&survivors) || d.decideRepair().Action == Wait
+	survivors.Pending = filterShards(operation.Pending, func(entry volumemeta.Shard) bool { return !view.Map.Nodes[entry.Node].GetShardState().NeedsRebuild() })
+	return operation.Class != qos.ClassConversion || hasFailedTarget(view, &survivors) || decideRepair(view).Action == Wait
 }
 
 // decideAbort ends an operation that cannot or need not finish, and suspends a conversion that is preempted, or that
 // is paused while the volume has other work.
-func (d *decision) decideAbort() Step {
-	operation := d.Operation
-	isUseless := d.isUseless(operation)
-	if isUseless || d.isPreempted(operation) || d.blocksOtherRepair(operation) {
-		return Step{Action: Abort, Next: new(d.abortOperation(!isUseless))}
+func decideAbort(view *volumeView) Step {
+	operation := view.Operation
+	shouldAbort := shouldAbortOperation(view, operation)
+	if shouldAbort || isPreempted(view, operation) || blocksOtherRepair(view, operation) {
+		return Step{Action: Abort, Next: new(abortOperation(view, !shouldAbort))}
 	}
-	if !d.isPaused(operation) {
+	if !view.isPaused(operation) {
 		return Step{}
 	}
 	// These rules are unsafe beside an operation, which may keep a retiring shard.
-	suspended := *d
-	suspended.Volume = d.abortOperation(true)
-	if selectStep(suspended.decideDrain, suspended.decideRelocation, suspended.decideRetire, suspended.decideScrub).Action == Wait {
+	suspended := *view
+	suspended.Volume = abortOperation(view, true)
+	if selectStep(&suspended, decideDrain, decideRelocation, decideRetire, decideScrub).Action == Wait {
 		return Step{}
 	}
 	return Step{Action: Abort, Next: &suspended.Volume, NeedsStoppedJobs: true}
@@ -72,49 +69,32 @@ func (d *decision) decideAbort() Step {
 
 // blocksOtherRepair reports whether a repair has lost too many sources to continue, while other shards of the volume, as in
 // another stripe, could be repaired without it.
-func (d *decision) blocksOtherRepair(operation *volumemeta.Operation) bool {
-	if operation.IsBuilt || !MaySkipBlocks(&d.Volume, d.Map) || d.checkSources(operation) == nil {
+func blocksOtherRepair(view *volumeView, operation *volumemeta.Operation) bool {
+	if operation.IsBuilt || !MaySkipBlocks(&view.Volume, view.Map) || checkSources(view, operation) == nil {
 		return false
 	}
-	aborted := *d
-	aborted.Volume = d.abortOperation(false)
-	return selectStep(aborted.decideRepair, aborted.decideDecode).Action != Wait
+	aborted := *view
+	aborted.Volume = abortOperation(view, false)
+	return selectStep(&aborted, decideRepair, decideDecode).Action != Wait
 }
 
 // abortOperation returns the record without its operation. With maySuspend, a conversion keeps what it has built,
 // of which its builders may know more than the record.
-func (d *decision) abortOperation(maySuspend bool) volumemeta.Volume {
-	next := d.CloneVolume()
-	if maySuspend && d.Operation.Class == qos.ClassConversion && len(d.Operation.Pending) > 0 {
+func abortOperation(view *volumeView, maySuspend bool) volumemeta.Volume {
+	next := view.CloneVolume()
+	if maySuspend && view.Operation.Class == qos.ClassConversion && len(view.Operation.Pending) > 0 {
 		next.Suspended = next.Operation
 	}
 	next.Operation = nil
 	return next
 }
 
-// checkConversionHold fails if a pause or the conversion window keeps the volume's conversion from progressing.
-// Only a pause also holds the old parity of one that has committed.
-func (d *decision) checkConversionHold() error {
-	switch {
-	case d.Map.IsVolumePaused(&d.Volume):
-		return errConversionPaused
-	case d.Map.IsVolumeAwaitingWindow(&d.Volume):
-		return errors.New("the conversion window is closed")
-	}
-	return nil
-}
-
-// isPaused reports whether operation, which may be nil, is a conversion that checkConversionHold stops.
-func (d *decision) isPaused(operation *volumemeta.Operation) bool {
-	return operation != nil && operation.Class == qos.ClassConversion && d.checkConversionHold() != nil
-}
-
 // decideDiscard drops a suspended conversion that will not be resumed.
-func (d *decision) decideDiscard() Step {
-	if d.Suspended == nil || !d.isUseless(d.Suspended) {
+func decideDiscard(view *volumeView) Step {
+	if view.Suspended == nil || !shouldAbortOperation(view, view.Suspended) {
 		return Step{}
 	}
-	next := d.CloneVolume()
+	next := view.CloneVolume()
 	next.Suspended = nil
 	return Step{Action: Abort, Next: &next}
 }
@@ -122,42 +102,29 @@ func (d *decision) decideDiscard() Step {
 // replaceLostTargets follows the beginning of any other operation than a conversion. It moves each lost target of the
 // suspended conversion to the node on which a repair rebuilds its slot. The repair reads every input of that target in
 // any case, so it builds the target too, and what the conversion has built on the other nodes stays valid.
-func (d *decision) replaceLostTargets(next *volumemeta.Volume, slots []placement.Node) {
+func replaceLostTargets(view *volumeView, next *volumemeta.Volume, slots []placement.Node) {
 	if next.Suspended == nil {
 		return
 	}
 	for index, entry := range next.Suspended.Pending {
-		if entry.Replacement != volumemeta.UnbuiltReplacement && !d.Map.Nodes[entry.Node].GetShardState().NeedsRebuild() {
+		if entry.Replacement != volumemeta.UnbuiltReplacement && !view.Map.Nodes[entry.Node].GetShardState().NeedsRebuild() {
 			continue
 		}
-		slot := d.Code.GetSlot(entry.Role)
-		if next.Operation.Profile != d.Profile || slot >= len(slots) {
+		slot := view.Code.GetSlot(entry.Role)
+		if next.Operation.Profile != view.Profile || slot >= len(slots) {
 			next.Suspended = nil
 			return
 		}
 		node := topology.NodeID(slots[slot].ID)
 		if !slices.ContainsFunc(next.Operation.Pending, func(pending volumemeta.Shard) bool { return pending.Node == node }) ||
-			d.Map.Nodes[node].GetFreeBytes(shard.GrowthUse) < d.getSlotBytes(slot, d.Profile, next.Suspended.Profile) {
+			view.Map.Nodes[node].GetFreeBytes(shard.GrowthUse) < view.getSlotBytes(slot, view.Profile, next.Suspended.Profile) {
 			next.Suspended = nil
 			return
 		}
 		next.Suspended.BuildNumber = next.Suspended.GetBuildNumber()
-		next.Suspended.Pending[index] = d.newPendingShard(next, entry.Role, node)
+		next.Suspended.Pending[index] = newPendingShard(view, next, entry.Role, node)
 		next.Suspended.Pending[index].Replacement = volumemeta.UnbuiltReplacement
 	}
-}
-
-// getSlotBytes returns the size of the shards that a slot has under any of profiles.
-func (d *decision) getSlotBytes(slot int, profiles ...erasure.Profile) int64 {
-	var roles []erasure.Role
-	for _, profile := range profiles {
-		for _, role := range d.Code.ListRoles(profile) {
-			if d.Code.GetSlot(role) == slot && !slices.Contains(roles, role) {
-				roles = append(roles, role)
-			}
-		}
-	}
-	return d.Usage.GetStoredBytes(roles...)
 }
 
 // resumeConversion gives the new operation of next the shards and the progress of the suspended one, if both
@@ -177,66 +144,28 @@ func resumeConversion(next *volumemeta.Volume) {
 	}
 }
 
-func (d *decision) decideProgress() Step {
-	operation := d.Operation
-	if d.isPaused(operation) {
-		return newWait(d.checkConversionHold())
+func decideProgress(view *volumeView) Step {
+	operation := view.Operation
+	if view.isPaused(operation) {
+		return newWait(view.checkConversionHold())
 	}
-	if index := slices.IndexFunc(operation.Pending, func(entry volumemeta.Shard) bool { return !d.isUp(entry) }); index >= 0 {
-		return newWait(fmt.Errorf("node %s is down", d.getNodeName(operation.Pending[index].Node)))
+	if index := slices.IndexFunc(operation.Pending, func(entry volumemeta.Shard) bool { return !view.isUp(entry) }); index >= 0 {
+		return newWait(fmt.Errorf("node %s is down", view.getNodeName(operation.Pending[index].Node)))
 	}
 	if !operation.IsBuilt {
-		if err := d.checkSources(operation); err != nil {
+		if err := checkSources(view, operation); err != nil {
 			return newWait(err)
 		}
-		return Step{Action: Build, Class: operation.Class, IsMove: operation.IsMove(), Shards: d.ListBuildTargets()}
+		return Step{Action: Build, Class: operation.Class, IsMove: operation.IsMove(), Shards: view.ListBuildTargets()}
 	}
 	// A target that has restarted may have come back with an old disk.
-	if restarted := filterShards(operation.Pending, d.isUnhealthy); len(restarted) > 0 {
+	if restarted := filterShards(operation.Pending, view.isUnhealthy); len(restarted) > 0 {
 		return Step{Action: Audit, Shards: restarted}
 	}
-	next := commitOperation(&d.Volume)
+	next := commitOperation(&view.Volume)
 	// Under a frozen policy, only IsNarrowed lets a fitted volume merge again.
-	isFitted := next.Profile != d.Profile && !d.Map.CanPlaceProfile(d.Profile) &&
-		next.Profile != d.Map.GetPolicyProfile(next.ListSlotNodes())
-	next.IsNarrowed = next.IsNarrowed || isFitted || d.entersStricterCohort(next)
+	isFitted := next.Profile != view.Profile && !view.Map.CanPlaceProfile(view.Profile) &&
+		next.Profile != view.Map.GetPolicyProfile(next.ListSlotNodes())
+	next.IsNarrowed = next.IsNarrowed || isFitted || entersStricterCohort(view, next)
 	return Step{Action: Commit, Class: operation.Class, IsMove: operation.IsMove(), Next: next}
-}
-
-// checkSources fails if the pending shards cannot be built now. A conversion or a move also waits for a node
-// that is down if it would move more bytes without it. That node returns, or it is gone after the repair delay.
-func (d *decision) checkSources(operation *volumemeta.Operation) error {
-	// With every data shard at hand a plan exists, and finding it would be most of a decision's cost.
-	if !d.ContainsShard(func(entry volumemeta.Shard) bool { return !d.isUp(entry) || entry.Damage != volumemeta.Intact }) {
-		return nil
-	}
-	usable := listUsableSources(&d.Volume, d.Map)
-	index := slices.IndexFunc(usable, func(entry volumemeta.Shard) bool { return !d.isUp(entry) })
-	plan, err := d.planBuild(operation, filterShards(usable, d.isUp))
-	if err != nil {
-		if operation.IsRepair() && (d.Usage.GetMaxUsedSlots() == 0 || index < 0 && d.mayRepairNarrowRows(operation, usable) || d.mayReadExcludedNodes(operation)) {
-			return nil
-		}
-		return d.newPlacementError("too few shards are reachable to decode the volume")
-	}
-	if !operation.IsRepair() && index >= 0 {
-		if best, err := d.planBuild(operation, usable); err == nil && best.Cost != plan.Cost {
-			return fmt.Errorf("node %s is down", d.getNodeName(usable[index].Node))
-		}
-	}
-	return nil
-}
-
-// listUsableSources includes the shards of nodes that are only down.
-func listUsableSources(volume *volumemeta.Volume, clusterMap *cluster.Map) []volumemeta.Shard {
-	return filterShards(volume.ListCommittedShards(), func(entry volumemeta.Shard) bool {
-		return !clusterMap.Nodes[entry.Node].GetShardState().NeedsRebuild() && entry.Damage != volumemeta.Inconsistent
-	})
-}
-
-func (d *decision) planBuild(operation *volumemeta.Operation, sources []volumemeta.Shard) (*erasure.Plan, error) {
-	return erasure.NewPlan(erasure.Request{
-		Sources: newPlanShards(sources), Targets: newPlanShards(operation.Pending),
-		UsedSlots: max(1, d.Usage.GetMaxUsedSlots()), Reencode: operation.Reencode,
-	})
 }

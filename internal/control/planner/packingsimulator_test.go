@@ -86,7 +86,7 @@ func TestSimulationWithPacking(t *testing.T) {
 	runSeeds(t, expectedEvents, func(t *testing.T, seed uint64) map[string]int {
 		p := &packingSimulator{t: t, random: rand.New(rand.NewPCG(seed, 2)), contents: map[string]metadata.ContentID{}, eventCounts: map[string]int{}}
 		p.leader, p.router = tablettest.StartLeaderWithRouter(t, func(host *tablet.Host) {
-			metadata.RegisterHandlers(host, func(volume *volumemeta.Volume, extent shard.Extent) (isGone bool, mayRecover bool) {
+			metadata.RegisterHandlers(host, func(volume *volumemeta.Volume, extent shard.Extent) (needsRebuild bool, mayRecover bool) {
 				return redundancy.IsExtentLost(new(cluster.Map), volume, extent)
 			}, nil)
 		})

@@ -68,8 +68,8 @@ func NewRebalancer(environment Environment, balance Balance) *Rebalancer {
 
 // addBytes records that a node has gained byteCount, which may be negative. It ignores a node that takes no part.
 func (rebalancer *Rebalancer) addBytes(id topology.NodeID, byteCount int64) {
-	load, takesPart := rebalancer.Balance[id]
-	if !takesPart {
+	load, isIncluded := rebalancer.Balance[id]
+	if !isIncluded {
 		return
 	}
 	index, isTarget := slices.BinarySearchFunc(rebalancer.targets, id, rebalancer.compareSurpluses)
@@ -85,77 +85,77 @@ func (rebalancer *Rebalancer) addBytes(id topology.NodeID, byteCount int64) {
 // PlanMove returns the step that begins the volume's move and the bytes that it copies. The step is a Wait with an error
 // if the volume cannot move yet, and one without if it need not move. A shared volume first returns to its primary cohort.
 func (rebalancer *Rebalancer) PlanMove(state volumemeta.VolumeState) (step Step, movedBytes int64) {
-	d := &decision{Environment: rebalancer.environment, VolumeState: state}
+	view := &volumeView{Environment: rebalancer.environment, VolumeState: state}
 	// The shards that a move replaces could be deleted only together with the parity that the pause holds.
-	if d.RetiringProfile != nil && d.Map.IsVolumePaused(&d.Volume) {
+	if view.RetiringProfile != nil && view.Map.IsVolumePaused(&view.Volume) {
 		return Step{}, 0
 	}
-	slots, nodes, slotBytes, hasMove := d.listSlots(), d.ListSlotNodes(), map[int]int64{}, false
-	for _, entry := range d.Shards {
-		slotBytes[d.Code.GetSlot(entry.Role)] += d.Usage.GetStoredBytes(entry.Role)
+	slots, nodes, slotBytes, hasMove := view.listSlots(), view.ListSlotNodes(), map[int]int64{}, false
+	for _, entry := range view.Shards {
+		slotBytes[view.Code.GetSlot(entry.Role)] += view.Usage.GetStoredBytes(entry.Role)
 	}
 	moveSlot := func(slot int, target topology.NodeID) {
 		if target != 0 && target != nodes[slot] {
-			slots[slot], movedBytes, hasMove = d.Map.Nodes[target].GetPlacementNode(), movedBytes+slotBytes[slot], true
+			slots[slot], movedBytes, hasMove = view.Map.Nodes[target].GetPlacementNode(), movedBytes+slotBytes[slot], true
 			rebalancer.addBytes(nodes[slot], -slotBytes[slot])
 			rebalancer.addBytes(target, slotBytes[slot])
 		}
 	}
-	if placed, isPlaced := rebalancer.placeInPrimaryCohort(d, slots); isPlaced {
+	if placed, isPlaced := rebalancer.placeInPrimaryCohort(view, slots); isPlaced {
 		for slot, node := range placed {
 			moveSlot(slot, topology.NodeID(node.ID))
 		}
 	} else {
 		for _, slot := range slices.SortedFunc(maps.Keys(slotBytes), func(a, b int) int { return cmp.Or(rebalancer.compareSurpluses(nodes[b], nodes[a]), a-b) }) {
-			moveSlot(slot, rebalancer.selectTarget(d, slots, slot, slotBytes[slot]))
+			moveSlot(slot, rebalancer.selectTarget(view, slots, slot, slotBytes[slot]))
 		}
 	}
 	if !hasMove {
 		return Step{}, 0
 	}
-	return d.beginRebalanceMove(slots), movedBytes
+	return beginRebalanceMove(view, slots), movedBytes
 }
 
 // placeInPrimaryCohort returns false unless slots are shared, and their primary cohort takes part and can hold them all.
-func (rebalancer *Rebalancer) placeInPrimaryCohort(d *decision, slots []placement.Node) ([]placement.Node, bool) {
+func (rebalancer *Rebalancer) placeInPrimaryCohort(view *volumeView, slots []placement.Node) ([]placement.Node, bool) {
 	if !placement.SpansCohorts(slots) {
 		return nil, false
 	}
 	cohort, _ := placement.GetMostCommonCohort(slots)
 	isInCohort := func(node placement.Node) bool { return node.Cohort == cohort }
-	placed, isPlaced := d.placeInOneCohort(isInCohort, func(node placement.Node) bool {
-		_, takesPart := rebalancer.Balance[topology.NodeID(node.ID)]
-		return takesPart && isInCohort(node)
+	placed, isPlaced := newPlacer(view).placeInOneCohort(isInCohort, func(node placement.Node) bool {
+		_, isIncluded := rebalancer.Balance[topology.NodeID(node.ID)]
+		return isIncluded && isInCohort(node)
 	})
-	return placed, isPlaced && !d.losesMergeHostTolerance(placed)
+	return placed, isPlaced && !losesMergeHostTolerance(view, placed)
 }
 
 // losesMergeHostTolerance reports whether a pending merge passes checkTargetPlacement on the current slots and not on slots, so that it
 // would undo the move. checkMovedSlots omits this, because no merge undoes a drain.
-func (d *decision) losesMergeHostTolerance(slots []placement.Node) bool {
-	target := d.Map.GetTargetProfile(&d.Volume)
-	return isMerge(d.Profile, target) && d.checkTargetPlacement(target, slots) != nil && d.checkTargetPlacement(target, d.listSlots()) == nil
+func losesMergeHostTolerance(view *volumeView, slots []placement.Node) bool {
+	target := view.Map.GetTargetProfile(&view.Volume)
+	return isMerge(view.Profile, target) && checkTargetPlacement(view, target, slots) != nil && checkTargetPlacement(view, target, view.listSlots()) == nil
 }
 
 // beginRebalanceMove suspends a paused conversion, as a drain does. It waits for any other work on the volume.
-func (d *decision) beginRebalanceMove(slots []placement.Node) Step {
-	if d.isPaused(d.Operation) {
-		d.Volume = d.abortOperation(true)
+func beginRebalanceMove(view *volumeView, slots []placement.Node) Step {
+	if view.isPaused(view.Operation) {
+		view.Volume = abortOperation(view, true)
 	}
-	if err := d.requireHealthyLayout(); err != nil {
+	if err := view.checkLayoutHealth(); err != nil {
 		return newWait(err)
 	}
-	if err := d.requireDecodableBlocks(); err != nil {
+	if err := view.checkDecodableBlocks(); err != nil {
 		return newWait(err)
 	}
-	if d.Operation != nil || d.Suspended != nil && !d.isPaused(d.Suspended) || d.hasShardsToRetire() {
+	if view.Operation != nil || view.Suspended != nil && !view.isPaused(view.Suspended) || view.hasShardsToRetire() {
 		return newWait(errors.New("an earlier operation has not finished"))
 	}
-	return d.beginMove(volumemeta.RebalanceMove, slots)
+	return beginMove(view, volumemeta.RebalanceMove, slots)
 }
 
 // selectTarget returns the emptiest node of the same cohort that should take a slot of byteCount, or 0.
-func (rebalancer *Rebalancer) selectTarget(d *decision, slots []placement.Node, slot int, byteCount int64) topology.NodeID {
+func (rebalancer *Rebalancer) selectTarget(view *volumeView, slots []placement.Node, slot int, byteCount int64) topology.NodeID {
 	source := rebalancer.Balance[topology.NodeID(slots[slot].ID)]
 	if source.getSurplus() <= 0 || byteCount == 0 {
 		return 0
@@ -165,14 +165,14 @@ func (rebalancer *Rebalancer) selectTarget(d *decision, slots []placement.Node, 
 		if surplus >= 0 || source.getSurplus()-surplus <= max(byteCount, source.TargetBytes/balanceToleranceDivisor) {
 			break
 		}
-		node := d.Map.Nodes[id]
+		node := view.Map.Nodes[id]
 		hasSlot := slices.ContainsFunc(slots, func(other placement.Node) bool { return other.ID == uint64(id) })
-		if hasSlot || node.Cohort != slots[slot].Cohort || !node.IsInService() || d.getFreeBytes(id, qos.ClassConversion) < byteCount {
+		if hasSlot || node.Cohort != slots[slot].Cohort || !node.IsInService() || view.getFreeBytes(id, qos.ClassConversion) < byteCount {
 			continue
 		}
 		moved := slices.Clone(slots)
 		moved[slot] = node.GetPlacementNode()
-		if d.checkMovedSlots(moved, d.Profile, d.Map.GetTargetProfile(&d.Volume), d.getWidestProfile()) == nil && !d.losesMergeHostTolerance(moved) {
+		if checkMovedSlots(view, moved, view.Profile, view.Map.GetTargetProfile(&view.Volume), view.getWidestProfile()) == nil && !losesMergeHostTolerance(view, moved) {
 			return id
 		}
 	}

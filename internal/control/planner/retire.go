@@ -4,7 +4,6 @@ import (
 	"errors"
 	"slices"
 
-	"restripe/internal/base/qos"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/shard"
@@ -23,99 +22,81 @@ import (
 const maxSampleCount = 30
 
 // decideRetire is the last check before redundancy is given up.
-func (d *decision) decideRetire() Step {
-	if len(d.Retiring) == 0 {
+func decideRetire(view *volumeView) Step {
+	if len(view.Retiring) == 0 {
 		return Step{}
 	}
-	if !d.hasShardsToRetire() {
-		return d.awaitRelocation()
+	if !view.hasShardsToRetire() {
+		return awaitRelocation(view)
 	}
-	if err := d.requireHealthyLayout(); err != nil {
+	if err := view.checkLayoutHealth(); err != nil {
 		return newWait(err)
 	}
-	if err := d.requireDecodableBlocks(); err != nil {
+	if err := view.checkDecodableBlocks(); err != nil {
 		return newWait(err)
 	}
-	if err := d.requireNoMaintenance(d.Shards); err != nil {
+	if err := view.checkNoMaintenance(view.Shards); err != nil {
 		return newWait(err)
 	}
 	// A restore cannot tell whether a current shard or a retiring one of its role is intact, and leaves such a volume never scrubbed.
-	if d.Verified.Time.IsZero() || d.Verified.IsPartial {
-		return d.newScrubStep()
+	if view.Verified.Time.IsZero() || view.Verified.IsPartial {
+		return newScrubStep(view)
 	}
-	if d.RetiringProfile == nil {
-		return Step{Action: Retire, Shards: d.Shards}
+	if view.RetiringProfile == nil {
+		return Step{Action: Retire, Shards: view.Shards}
 	}
-	step := Step{Action: Retire, Shards: d.Shards, IsConversion: true}
-	hold := newWait(d.checkRetirementHold())
-	if hold.Err == nil && d.needsDisplacedParity() {
-		hold = d.awaitRelocation()
+	step := Step{Action: Retire, Shards: view.Shards, IsConversion: true}
+	hold := newWait(checkRetirementHold(view))
+	if hold.Err == nil && needsDisplacedParity(view) {
+		hold = awaitRelocation(view)
 		if hold.Action != Wait {
 			return hold
 		}
 	}
 	if hold.Err != nil {
-		step = d.decideRetireLeaving(hold)
+		step = decideRetireLeaving(view, hold)
 		if step.Action != RetireLeaving {
 			return step
 		}
 	}
-	if d.needsConversionScrub() || lowersTolerance(*d.RetiringProfile, d.Profile) && !d.isVerifiedWithin(d.Map.Settings.ScrubInterval) {
-		return d.newScrubStep()
+	if needsConversionScrub(view) || lowersTolerance(*view.RetiringProfile, view.Profile) && !view.isVerifiedWithin(view.Map.Settings.ScrubInterval) {
+		return newScrubStep(view)
 	}
 	return step
 }
 
 // checkRetirementHold fails if the parity of RetiringProfile must stay, however healthy the current layout is.
-func (d *decision) checkRetirementHold() error {
+func checkRetirementHold(view *volumeView) error {
 	switch {
-	case d.Map.IsVolumePaused(&d.Volume):
+	case view.Map.IsVolumePaused(&view.Volume):
 		return errConversionPaused
-	case lowersTolerance(*d.RetiringProfile, d.Profile) && lowersTolerance(d.Map.GetTargetProfile(&d.Volume), d.Profile):
+	case lowersTolerance(*view.RetiringProfile, view.Profile) && lowersTolerance(view.Map.GetTargetProfile(&view.Volume), view.Profile):
 		return errors.New("the policy needs the retiring parity again")
 	}
 	return nil
 }
 
 // decideRetireOfCopies ends a repair or a move before a conversion begins, which may have to wait for long.
-func (d *decision) decideRetireOfCopies() Step {
-	if d.RetiringProfile != nil {
+func decideRetireOfCopies(view *volumeView) Step {
+	if view.RetiringProfile != nil {
 		return Step{}
 	}
-	return d.decideRetire()
+	return decideRetire(view)
 }
 
 // needsConversionScrub reports whether condition 2 or 3 is unmet.
-func (d *decision) needsConversionScrub() bool {
-	return d.HasUnscrubbedDamage || d.Verified.WaveID < d.Map.GetVerificationWaveID(&d.Volume)
-}
-
-// decideVerifiedConversion runs a scrub that is known to be necessary before a merge begins, so that the new parity of
-// the waiting volumes does not fill the disks. decideRetire remains the check that safety depends on.
-func (d *decision) decideVerifiedConversion() Step {
-	step := d.decideWithUnscrubbedShards((*decision).decideConversion)
-	if err := d.requireDecodableBlocks(); step.Action == Begin && err != nil {
-		return newWait(err)
-	}
-	if step.Action == Begin && lowersTolerance(d.Profile, step.Next.Operation.Profile) && d.needsConversionScrub() {
-		return d.newScrubStep()
-	}
-	return step
+func needsConversionScrub(view *volumeView) bool {
+	return view.HasUnscrubbedDamage || view.Verified.WaveID < view.Map.GetVerificationWaveID(&view.Volume)
 }
 
 // GetForcedScrubBytes returns about what the scrub reads that must precede the retirement of the volume's next conversion.
 func GetForcedScrubBytes(state volumemeta.VolumeState, environment Environment) int64 {
 	roles, targetRoles := state.Code.ListRoles(state.Profile), state.Code.ListRoles(environment.Map.GetTargetProfile(&state.Volume))
 	retiresParity := slices.ContainsFunc(roles, func(role erasure.Role) bool { return !slices.Contains(targetRoles, role) })
-	if !retiresParity || !(&decision{Environment: environment, VolumeState: state}).needsConversionScrub() {
+	if !retiresParity || !needsConversionScrub(&volumeView{environment, state}) {
 		return 0
 	}
 	return state.Usage.GetStoredBytes(roles...)
-}
-
-// newScrubStep requires a healthy layout.
-func (d *decision) newScrubStep() Step {
-	return Step{Action: Scrub, Class: qos.ClassScrub, Shards: d.Shards}
 }
 
 // SelectSamples returns the blocks that the Retire step of volume reads from each current shard, given the blocks that

@@ -3,8 +3,6 @@ package planner
 import (
 	"slices"
 
-	"github.com/dustin/go-humanize/english"
-
 	"restripe/internal/base/qos"
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/redundancy"
@@ -19,14 +17,6 @@ import (
 
 // maxDecodeBlocks is the size of a Decode step.
 const maxDecodeBlocks = 256
-
-// requireDecodableBlocks fails if the volume has an undecodable block.
-func (d *decision) requireDecodableBlocks() error {
-	if len(d.UndecodableBlocks) == 0 {
-		return nil
-	}
-	return newBlockedError("%s cannot be decoded: see `restripe object damaged --unreadable`", english.Plural(int(d.UndecodableBlocks.CountBlocks()), "block", ""))
-}
 
 // MaySkipBlocks reports whether the operation of volume may skip undecodable blocks. It first waits for a node that is
 // only down, because that node soon returns or is lost.
@@ -43,23 +33,23 @@ func canBuildRows(sources, targets []volumemeta.Shard, usedSlots int) bool {
 }
 
 // listUnbuildableShards returns the damaged current shards whose widest rows do not follow from the usable sources.
-func (d *decision) listUnbuildableShards() []volumemeta.Shard {
-	sources := listUsableSources(&d.Volume, d.Map)
-	return filterShards(d.Shards, func(entry volumemeta.Shard) bool {
-		return entry.Damage != volumemeta.Intact && !canBuildRows(sources, []volumemeta.Shard{entry}, d.Usage.GetMaxUsedSlots())
+func listUnbuildableShards(view *volumeView) []volumemeta.Shard {
+	sources := listUsableSources(&view.Volume, view.Map)
+	return filterShards(view.Shards, func(entry volumemeta.Shard) bool {
+		return entry.Damage != volumemeta.Intact && !canBuildRows(sources, []volumemeta.Shard{entry}, view.Usage.GetMaxUsedSlots())
 	})
 }
 
 // mayRepairNarrowRows reports whether a repair that cannot build the widest rows from sources restores a chunk of a narrower
 // one. Later repairs leave those wide rows to the slower Decode steps, so a lost slot that can be built in all rows,
 // as in another stripe, goes first.
-func (d *decision) mayRepairNarrowRows(operation *volumemeta.Operation, sources []volumemeta.Shard) bool {
-	if d.canBeginCompleteRepair(sources) {
+func mayRepairNarrowRows(view *volumeView, operation *volumemeta.Operation, sources []volumemeta.Shard) bool {
+	if canBeginCompleteRepair(view, sources) {
 		return false
 	}
-	for usedSlots := range d.Usage.BlocksByUsedSlots {
+	for usedSlots := range view.Usage.BlocksByUsedSlots {
 		isStored := func(entry volumemeta.Shard) bool { return entry.Role.IsStored(usedSlots) }
-		if operation.Profile == d.Profile && slices.ContainsFunc(operation.Pending, isStored) && canBuildRows(sources, operation.Pending, usedSlots) {
+		if operation.Profile == view.Profile && slices.ContainsFunc(operation.Pending, isStored) && canBuildRows(sources, operation.Pending, usedSlots) {
 			return true
 		}
 	}
@@ -67,10 +57,10 @@ func (d *decision) mayRepairNarrowRows(operation *volumemeta.Operation, sources 
 }
 
 // canBeginCompleteRepair reports whether the volume has no operation, and a slot outside sources follows from them in all rows.
-func (d *decision) canBeginCompleteRepair(sources []volumemeta.Shard) bool {
-	for _, slot := range d.listSlotIndexes(func(entry volumemeta.Shard) bool { return !slices.Contains(sources, entry) }) {
-		targets := filterShards(d.Shards, func(entry volumemeta.Shard) bool { return d.Code.GetSlot(entry.Role) == slot })
-		if d.Operation == nil && canBuildRows(sources, targets, d.Usage.GetMaxUsedSlots()) {
+func canBeginCompleteRepair(view *volumeView, sources []volumemeta.Shard) bool {
+	for _, slot := range view.listSlotIndexes(func(entry volumemeta.Shard) bool { return !slices.Contains(sources, entry) }) {
+		targets := filterShards(view.Shards, func(entry volumemeta.Shard) bool { return view.Code.GetSlot(entry.Role) == slot })
+		if view.Operation == nil && canBuildRows(sources, targets, view.Usage.GetMaxUsedSlots()) {
 			return true
 		}
 	}
@@ -100,11 +90,11 @@ func SelectDecodeBlocks(volume *volumemeta.Volume, clusterMap *cluster.Map) shar
 
 // decideDecode must not run during an operation, whose pending shards would lack the decoded blocks. It also runs while
 // one stripe lacks too many shards, because no other step repairs these blocks in the other stripes.
-func (d *decision) decideDecode() Step {
-	if len(SelectDecodeBlocks(&d.Volume, d.Map)) == 0 {
+func decideDecode(view *volumeView) Step {
+	if len(SelectDecodeBlocks(&view.Volume, view.Map)) == 0 {
 		return Step{}
 	}
-	return Step{Action: Decode, Class: qos.ClassRepair, Shards: append(filterShards(d.Shards, d.Map.IsShardHealthy), d.listStripeParity()...)}
+	return Step{Action: Decode, Class: qos.ClassRepair, Shards: append(filterShards(view.Shards, view.Map.IsShardHealthy), view.listStripeParity()...)}
 }
 
 // ApplyDecode records that the shards of the step now hold all of SelectDecodeBlocks but undecodable. The other shards

@@ -13,8 +13,8 @@ func newBlockedError(format string, arguments ...any) error {
 }
 
 // newPlacementError reports a lack of nodes, which is final unless some node may still come back.
-func (d *decision) newPlacementError(format string, arguments ...any) error {
-	if d.Map.HasReturningNode() {
+func (view *volumeView) newPlacementError(format string, arguments ...any) error {
+	if view.Map.HasReturningNode() {
 		return fmt.Errorf(format, arguments...)
 	}
 	return newBlockedError(format, arguments...)
