@@ -21,11 +21,11 @@ import (
 )
 
 const (
-	// maxOpenVolumes bounds the volumes of one kind that are opened for gateways that each avoid different nodes, beyond
-	// twice those that the load needs.
+	// maxOpenVolumes bounds the volumes of one kind that are opened for gateways that each avoid different nodes,
+	// beyond twice those that the load needs.
 	maxOpenVolumes = 32
-	// capacityFraction keeps a parity slot below this share of its node's capacity, also after a split into two stripes, so
-	// that it fits in the 1% that a full node keeps for repair by default.
+	// capacityFraction keeps a parity slot below this share of its node's capacity, also after a split into two
+	// stripes, so that it fits in the 1% that a full node keeps for repair by default.
 	capacityFraction  = 128
 	allocationLockKey = "allocation"
 )
@@ -72,15 +72,19 @@ func (allocator *Allocator) CountKeptVolumes(kind volumemeta.VolumeKind, setting
 }
 
 // ReserveBlocks serves ReserveBlocks.
-func (allocator *Allocator) ReserveBlocks(ctx context.Context, request volumeapi.ReservationRequest) (volumeapi.Reservation, error) {
+func (allocator *Allocator) ReserveBlocks(
+	ctx context.Context, request volumeapi.ReservationRequest,
+) (volumeapi.Reservation, error) {
 	if request.BlockCount < 1 {
 		return volumeapi.Reservation{}, errkind.Invalid.Errorf("cannot reserve %d blocks", request.BlockCount)
 	}
 	if request.Kind != volumemeta.GeneralVolume && request.Kind != volumemeta.StagingVolume {
-		return volumeapi.Reservation{}, errkind.Invalid.Errorf("a gateway cannot reserve blocks in a volume of kind %d", request.Kind)
+		return volumeapi.Reservation{}, errkind.Invalid.Errorf("a gateway cannot reserve blocks in a volume of kind %d",
+			request.Kind)
 	}
 	clusterMap := allocator.cluster.GetMap()
-	loadTarget := allocator.openVolumes[request.Kind].load.recordBlocks(clusterMap, request.Kind, max(0, request.UsedBlockCount))
+	loadTarget := allocator.openVolumes[request.Kind].load.recordBlocks(clusterMap, request.Kind,
+		max(0, request.UsedBlockCount))
 	openTarget := max(loadTarget, getOpenVolumeTarget(clusterMap.Settings.TabletCount))
 	allocation := Request{ReservationRequest: request, OpenTarget: openTarget, Use: shard.ClientUse}
 	if len(request.Avoided) > 0 {
@@ -191,11 +195,13 @@ func (allocator *Allocator) reserveBatch(ctx context.Context, requests []Request
 func (allocator *Allocator) ReportReuse(ctx context.Context, id shard.VolumeID) (metadata.Empty, error) {
 	defer allocator.onSeal(id)
 	// The index must not be marked before the outcome is known, even if the caller gives up.
-	wasOpen, err := tablet.Update(context.WithoutCancel(ctx), allocator.leader, tablet.RequestID{}, "", func(transaction *tablet.Transaction) (bool, error) {
-		return SealVolume(transaction, id)
-	})
+	wasOpen, err := tablet.Update(context.WithoutCancel(ctx), allocator.leader, tablet.RequestID{}, "",
+		func(transaction *tablet.Transaction) (bool, error) {
+			return SealVolume(transaction, id)
+		})
 	if wasOpen {
-		slog.Error("sealed a volume whose blocks were issued before, which means that the metadata has regressed", "tablet", allocator.leader.GetID(), "volume", id)
+		slog.Error("sealed a volume whose blocks were issued before, which means that the metadata has regressed",
+			"tablet", allocator.leader.GetID(), "volume", id)
 	}
 	return metadata.Empty{}, err
 }

@@ -41,7 +41,8 @@ func TestOpenVolumesFollowTheWriteRate(t *testing.T) {
 			var volumeCount int
 			for range 60 * rowsPerSecond {
 				time.Sleep(time.Second / time.Duration(rowsPerSecond))
-				volumeCount = load.recordBlocks(clusterMap, volumemeta.GeneralVolume, settings.ChunkSize/shard.BlockSize)
+				volumeCount = load.recordBlocks(clusterMap, volumemeta.GeneralVolume,
+					settings.ChunkSize/shard.BlockSize)
 			}
 			require.Equal(t, expectedCount, volumeCount)
 			time.Sleep(settings.PackDelay / 2)
@@ -52,12 +53,14 @@ func TestOpenVolumesFollowTheWriteRate(t *testing.T) {
 	}
 	var load writeLoad
 	reservationBlocks := 4 * settings.GetRowSize() / shard.BlockSize
-	require.Zero(t, load.recordBlocks(clusterMap, volumemeta.StagingVolume, reservationBlocks), "one report of a slow gateway")
+	require.Zero(t, load.recordBlocks(clusterMap, volumemeta.StagingVolume, reservationBlocks),
+		"one report of a slow gateway")
 }
 
 func TestBusyTabletWritesToEveryNode(t *testing.T) {
 	const nodeCount, volumeCount = 300, 300 / 15
-	leader, a := tablettest.StartLeader(t), newClientSelector(controltest.NewRackMap(12, slices.Repeat([]int{20}, 15)...))
+	leader := tablettest.StartLeader(t)
+	a := newClientSelector(controltest.NewRackMap(12, slices.Repeat([]int{20}, 15)...))
 	a.clusterMap.Settings.TabletCount, a.OpenTarget = 256, volumeCount
 	for range volumeCount {
 		index, err := ServeRingIndex(t.Context(), leader, tablet.RequestID{}, a.Kind)
@@ -120,7 +123,8 @@ func TestNewVolumeIgnoresPolicyOfCohortThatIsTooSmall(t *testing.T) {
 	clusterMap = clusterMap.PreviewNodes(cluster.ListNodeIDs(members[14:]), cluster.NewDrainChange(true))
 	clusterMap.Policies = map[string]cluster.Policy{"0": {Profile: erasure.Profile{DataCount: 6, ParityCount: 3}}}
 	for volumeIndex := range uint64(200) {
-		profile, _, err := (&volumeSelector{clusterMap: clusterMap, Request: Request{Use: shard.ClientUse}}).placeVolume(volumeIndex)
+		profile, _, err := (&volumeSelector{clusterMap: clusterMap,
+			Request: Request{Use: shard.ClientUse}}).placeVolume(volumeIndex)
 		require.NoError(t, err)
 		require.Equal(t, "12+3", profile.String())
 	}
@@ -128,14 +132,16 @@ func TestNewVolumeIgnoresPolicyOfCohortThatIsTooSmall(t *testing.T) {
 
 func TestNewVolumeIsNotSharedWithACohortThatIsTooSmall(t *testing.T) {
 	clusterMap := controltest.NewMap(controltest.RackCount * controltest.CohortCount)
-	clusterMap = clusterMap.PreviewNodes(cluster.ListNodeIDs(clusterMap.GetCohortSize("0").Nodes[14:]), cluster.NewDrainChange(true))
+	clusterMap = clusterMap.PreviewNodes(cluster.ListNodeIDs(clusterMap.GetCohortSize("0").Nodes[14:]),
+		cluster.NewDrainChange(true))
 	// As in a cluster of two cohorts, cohort 1 has no spare node, and all others are draining.
 	drained := clusterMap.ListNodes(func(node cluster.Node) bool { return node.Cohort != "0" && node.Cohort != "1" })
 	drained = append(drained, clusterMap.GetCohortSize("1").Nodes[15:]...)
 	clusterMap = clusterMap.PreviewNodes(cluster.ListNodeIDs(drained), cluster.NewDrainChange(true))
 	clusterMap.Policies = map[string]cluster.Policy{"1": {Profile: erasure.Profile{DataCount: 6, ParityCount: 3}}}
 	for volumeIndex := range uint64(200) {
-		profile, nodes, err := (&volumeSelector{clusterMap: clusterMap, Request: Request{Use: shard.ClientUse}}).placeVolume(volumeIndex)
+		profile, nodes, err := (&volumeSelector{clusterMap: clusterMap,
+			Request: Request{Use: shard.ClientUse}}).placeVolume(volumeIndex)
 		require.NoError(t, err)
 		require.Equal(t, "6+3", profile.String())
 		for _, id := range nodes {
@@ -150,12 +156,15 @@ func TestStagingVolumesKeepTheSourcesOfASplitEven(t *testing.T) {
 	leader, clusterMap := tablettest.StartLeader(t), controltest.NewMap(nodeCount)
 	clusterMap.Settings.TabletCount = 1
 	sourceCounts := map[topology.NodeID]int{}
-	for _, kind := range slices.Repeat([]volumemeta.VolumeKind{volumemeta.GeneralVolume, volumemeta.StagingVolume}, nodeCount) {
-		volume, err := tablet.Update(t.Context(), leader, tablet.RequestID{}, "", func(transaction *tablet.Transaction) (volumemeta.Volume, error) {
-			request := Request{ReservationRequest: volumeapi.ReservationRequest{Kind: kind}, Use: shard.ClientUse}
-			volume, _, err := (&volumeSelector{tabletID: 1, transaction: transaction, clusterMap: clusterMap, Request: request}).createVolume()
-			return volume, err
-		})
+	for _, kind := range slices.Repeat([]volumemeta.VolumeKind{volumemeta.GeneralVolume, volumemeta.StagingVolume},
+		nodeCount) {
+		volume, err := tablet.Update(t.Context(), leader, tablet.RequestID{}, "",
+			func(transaction *tablet.Transaction) (volumemeta.Volume, error) {
+				request := Request{ReservationRequest: volumeapi.ReservationRequest{Kind: kind}, Use: shard.ClientUse}
+				volume, _, err := (&volumeSelector{tabletID: 1, transaction: transaction, clusterMap: clusterMap,
+					Request: request}).createVolume()
+				return volume, err
+			})
 		require.NoError(t, err)
 		if kind == volumemeta.GeneralVolume {
 			for _, node := range volume.ListSlotNodes()[6:12] {

@@ -11,8 +11,8 @@ import (
 	"restripe/internal/placement"
 )
 
-// placeVolume draws a cohort by free space and places a volume with its policy, or in another cohort with that one's policy if the
-// first is too small. The policy becomes stricter if the volume has to span cohorts.
+// placeVolume draws a cohort by free space and places a volume with its policy, or in another cohort with that one's
+// policy if the first is too small. The policy becomes stricter if the volume has to span cohorts.
 func (selector *volumeSelector) placeVolume(volumeIndex uint64) (erasure.Profile, []topology.NodeID, error) {
 	pool := selector.clusterMap.GetPlacementPool(selector.Use)
 	random := rand.New(rand.NewPCG(rand.Uint64(), 0))
@@ -41,7 +41,9 @@ func listSlotIDs(slots []placement.Node) []topology.NodeID {
 }
 
 // searchAllNodes is placeVolume for a cohort whose nodes or racks are too few to satisfy every placement rule.
-func (selector *volumeSelector) searchAllNodes(cohort string, volumeIndex uint64) (erasure.Profile, []topology.NodeID, error) {
+func (selector *volumeSelector) searchAllNodes(
+	cohort string, volumeIndex uint64,
+) (erasure.Profile, []topology.NodeID, error) {
 	writable := selector.clusterMap.ListNodes(selector.isWritable)
 	policy := selector.getCohortProfile(cohort)
 	for mayChangeCohort := true; ; {
@@ -63,11 +65,14 @@ func (selector *volumeSelector) searchAllNodes(cohort string, volumeIndex uint64
 }
 
 // placeUnderPolicy returns the widest write profile that survives the loss of FailureDomain, and its slots.
-func (selector *volumeSelector) placeUnderPolicy(writable []cluster.Node, cohort string, policy erasure.Profile, volumeIndex uint64) (erasure.Profile, []placement.Node, error) {
+func (selector *volumeSelector) placeUnderPolicy(
+	writable []cluster.Node, cohort string, policy erasure.Profile, volumeIndex uint64,
+) (erasure.Profile, []placement.Node, error) {
 	domain := selector.clusterMap.FailureDomain
 	for _, profile := range cluster.ListWriteProfiles(policy) {
 		request := selector.newPlacementRequest(writable, cohort, profile)
-		if len(request.Candidates) < selector.clusterMap.GetWriteNodeCount(policy) || placement.GetAttainableDomain(request.Candidates, profile) < domain {
+		if len(request.Candidates) < selector.clusterMap.GetWriteNodeCount(policy) ||
+			placement.GetAttainableDomain(request.Candidates, profile) < domain {
 			continue
 		}
 		slots, err := placement.PlaceVolume(request, volumeIndex)
@@ -78,9 +83,12 @@ func (selector *volumeSelector) placeUnderPolicy(writable []cluster.Node, cohort
 	return policy, nil, selector.newPlacementError(writable, policy, domain)
 }
 
-func (selector *volumeSelector) newPlacementRequest(writable []cluster.Node, cohort string, profile erasure.Profile) placement.Request {
+func (selector *volumeSelector) newPlacementRequest(
+	writable []cluster.Node, cohort string, profile erasure.Profile,
+) placement.Request {
 	request := placement.Request{
-		DataSlots: selector.clusterMap.Settings.Code.DataSlots, Profile: profile, Cohort: cohort, Random: rand.New(rand.NewPCG(rand.Uint64(), 0)),
+		DataSlots: selector.clusterMap.Settings.Code.DataSlots, Profile: profile, Cohort: cohort,
+		Random: rand.New(rand.NewPCG(rand.Uint64(), 0)),
 	}
 	for _, node := range writable {
 		if selector.clusterMap.HasCapacityForRow(node, profile, selector.Use) {
@@ -95,24 +103,32 @@ func (selector *volumeSelector) newPlacementRequest(writable []cluster.Node, coh
 	return request
 }
 
-// newPlacementError explains why the writable nodes hold no volume. The kind is NoSpace if they would with the full ones.
-func (selector *volumeSelector) newPlacementError(writable []cluster.Node, policy erasure.Profile, domain placement.Domain) error {
+// newPlacementError explains why the writable nodes hold no volume. The kind is NoSpace if they would with the full
+// ones.
+func (selector *volumeSelector) newPlacementError(
+	writable []cluster.Node, policy erasure.Profile, domain placement.Domain,
+) error {
 	profiles, requiredCount := cluster.ListWriteProfiles(policy), selector.clusterMap.GetWriteNodeCount(policy)
 	narrowest := profiles[len(profiles)-1]
 	serving := selector.clusterMap.ListNodes(func(node cluster.Node) bool {
-		return selector.isWritable(node) || isServingStorage(node) && !acceptsRows(selector.clusterMap, node, selector.Use)
+		return selector.isWritable(node) || isServingStorage(node) &&
+			!acceptsRows(selector.clusterMap, node, selector.Use)
 	})
 	isForSpace := len(serving) >= requiredCount && cluster.GetAttainableDomain(serving, narrowest) >= domain
 	const spreadFormat = "a write must survive the loss of a %s, which needs %d storage nodes with at most %d in each %[1]s; the nodes that %[4]s are %s"
 	switch {
 	case len(writable) < requiredCount && isForSpace:
-		return errkind.NoSpace.Errorf("a write needs %d storage nodes with free space, and %d have some", requiredCount, len(writable))
+		return errkind.NoSpace.Errorf("a write needs %d storage nodes with free space, and %d have some", requiredCount,
+			len(writable))
 	case len(writable) < requiredCount:
-		return errkind.Unavailable.Errorf("a write needs %d storage nodes, and only %d are usable", requiredCount, len(writable))
+		return errkind.Unavailable.Errorf("a write needs %d storage nodes, and only %d are usable", requiredCount,
+			len(writable))
 	case !isForSpace:
-		return errkind.Unavailable.Errorf(spreadFormat, domain, narrowest.GetWidth(), narrowest.ParityCount, "are usable", cluster.DescribeDomains(writable, domain))
+		return errkind.Unavailable.Errorf(spreadFormat, domain, narrowest.GetWidth(), narrowest.ParityCount,
+			"are usable", cluster.DescribeDomains(writable, domain))
 	case cluster.GetAttainableDomain(writable, narrowest) < domain:
-		return errkind.NoSpace.Errorf(spreadFormat, domain, narrowest.GetWidth(), narrowest.ParityCount, "have free space", cluster.DescribeDomains(writable, domain))
+		return errkind.NoSpace.Errorf(spreadFormat, domain, narrowest.GetWidth(), narrowest.ParityCount,
+			"have free space", cluster.DescribeDomains(writable, domain))
 	default:
 		return errkind.NoSpace.Errorf("a write needs a narrower stripe than %s, and too few storage nodes have free space for its parity", policy)
 	}

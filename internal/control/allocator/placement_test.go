@@ -50,7 +50,8 @@ func newRandomCohortMap(random *rand.Rand) *cluster.Map {
 		profile := erasure.Profile{DataCount: 6 << random.IntN(2), ParityCount: 3}
 		delta.Config.Policies[cohort] = cluster.Policy{Profile: profile, IsFrozen: random.IntN(2) == 0}
 	}
-	return controltest.ChangeRack(initial.ApplyDelta(delta), random.IntN(2*len(rackSizes)), controltest.NodeOutages["down"])
+	return controltest.ChangeRack(initial.ApplyDelta(delta), random.IntN(2*len(rackSizes)),
+		controltest.NodeOutages["down"])
 }
 
 func TestRowMoveCommitsOnlyToADestinationWithinTheFailureDomain(t *testing.T) {
@@ -80,7 +81,8 @@ func TestRowMoveCommitsOnlyToADestinationWithinTheFailureDomain(t *testing.T) {
 		rack := clusterMap.Nodes[nodes[random.IntN(len(nodes))]].Rack
 		confirmed := clusterMap.PreviewNodes([]topology.NodeID{nodes[0]}, func(node *cluster.Node) { node.Rack = rack })
 		if countMaxRackChunks(confirmed, destination) > 3 {
-			require.ErrorIs(t, CheckDestination(confirmed, sourceProfile, destination), ErrDestinationOutdated, "seed %d", seed)
+			require.ErrorIs(t, CheckDestination(confirmed, sourceProfile, destination), ErrDestinationOutdated,
+				"seed %d", seed)
 			refusedCount++
 		}
 	}
@@ -89,16 +91,18 @@ func TestRowMoveCommitsOnlyToADestinationWithinTheFailureDomain(t *testing.T) {
 
 func newClientSelector(clusterMap *cluster.Map, avoided ...topology.NodeID) *volumeSelector {
 	return &volumeSelector{tabletID: 1, clusterMap: clusterMap, rotation: &volumeRotation{}, Request: Request{
-		ReservationRequest: volumeapi.ReservationRequest{BlockCount: 1, Avoided: avoided}, OpenTarget: 1, Use: shard.ClientUse,
+		ReservationRequest: volumeapi.ReservationRequest{BlockCount: 1, Avoided: avoided}, OpenTarget: 1,
+		Use: shard.ClientUse,
 	}}
 }
 
 func reserveVolume(t *testing.T, leader *tablet.Leader, a *volumeSelector) volumemeta.Volume {
 	t.Helper()
-	reservation, err := tablet.Update(t.Context(), leader, tablet.RequestID{}, "", func(transaction *tablet.Transaction) (volumeapi.Reservation, error) {
-		a.transaction = transaction
-		return a.reserveBlocks(true)
-	})
+	reservation, err := tablet.Update(t.Context(), leader, tablet.RequestID{}, "",
+		func(transaction *tablet.Transaction) (volumeapi.Reservation, error) {
+			a.transaction = transaction
+			return a.reserveBlocks(true)
+		})
 	require.NoError(t, err)
 	return reservation.Volume
 }
@@ -117,7 +121,9 @@ func requireRackTolerantSlots(t *testing.T, clusterMap *cluster.Map, profile era
 }
 
 func TestNewVolumeSurvivesRackLossDuringEveryOutage(t *testing.T) {
-	for dataCount, layouts := range map[int][][]int{12: {{4, 3, 3, 3, 3}, {4, 4, 4, 4, 4}, {9, 5, 3, 3, 2, 1}}, 6: {{8, 8, 8}, {9, 5, 4}, {7, 7, 2, 1}}} {
+	for dataCount, layouts := range map[int][][]int{
+		12: {{4, 3, 3, 3, 3}, {4, 4, 4, 4, 4}, {9, 5, 3, 3, 2, 1}}, 6: {{8, 8, 8}, {9, 5, 4}, {7, 7, 2, 1}},
+	} {
 		for _, rackSizes := range layouts {
 			healthy := controltest.NewRackMap(dataCount, rackSizes...)
 			var selectors []*volumeSelector
@@ -126,7 +132,8 @@ func TestNewVolumeSurvivesRackLossDuringEveryOutage(t *testing.T) {
 					selectors = append(selectors, newClientSelector(controltest.ChangeRack(healthy, rack, change)))
 				}
 				for id := range healthy.Nodes {
-					selectors = append(selectors, newClientSelector(healthy.PreviewNodes([]topology.NodeID{id}, change)), newClientSelector(healthy, id, id+4, id+8))
+					selectors = append(selectors, newClientSelector(healthy.PreviewNodes([]topology.NodeID{id},
+						change)), newClientSelector(healthy, id, id+4, id+8))
 				}
 			}
 			for volumeIndex, a := range selectors {
@@ -140,7 +147,10 @@ func TestNewVolumeSurvivesRackLossDuringEveryOutage(t *testing.T) {
 }
 
 func TestClusterWithTooFewRacksKeepsItsProfile(t *testing.T) {
-	for _, clusterMap := range []*cluster.Map{controltest.NewRackMap(6, 12), controltest.NewRackMap(6, 8, 8), controltest.NewRackMap(12, 6, 6, 6), controltest.NewRackMap(12, 4, 4, 4, 4)} {
+	for _, clusterMap := range []*cluster.Map{
+		controltest.NewRackMap(6, 12), controltest.NewRackMap(6, 8, 8), controltest.NewRackMap(12, 6, 6, 6),
+		controltest.NewRackMap(12, 4, 4, 4, 4),
+	} {
 		profile, _, err := newClientSelector(clusterMap).placeVolume(0)
 		require.NoError(t, err)
 		require.Equal(t, clusterMap.Settings.DefaultProfile, profile)
@@ -148,8 +158,11 @@ func TestClusterWithTooFewRacksKeepsItsProfile(t *testing.T) {
 }
 
 func TestWriteWithoutRackTolerantPlacementIsRefused(t *testing.T) {
-	for outage, expectedKind := range map[string]errkind.Kind{"full": errkind.NoSpace, "down": errkind.Unavailable, "lost": errkind.Unavailable} {
-		err := CheckWritable(controltest.ChangeRack(controltest.ChangeRack(controltest.NewRackMap(6, 3, 3, 10, 2), 0, controltest.NodeOutages[outage]), 1, controltest.NodeOutages[outage]))
+	for outage, expectedKind := range map[string]errkind.Kind{
+		"full": errkind.NoSpace, "down": errkind.Unavailable, "lost": errkind.Unavailable,
+	} {
+		err := CheckWritable(controltest.ChangeRack(controltest.ChangeRack(controltest.NewRackMap(6, 3, 3, 10, 2), 0,
+			controltest.NodeOutages[outage]), 1, controltest.NodeOutages[outage]))
 		require.ErrorIs(t, err, expectedKind)
 		require.ErrorContains(t, err, "the loss of a rack, which needs 6 storage nodes with at most 3 in each rack")
 		require.ErrorContains(t, err, "10 in r2, 2 in r3")
@@ -174,7 +187,8 @@ func TestWideStripeNarrowsDownToNineNodes(t *testing.T) {
 
 func TestOpenVolumeIsUsedUntilBetterOneCanBePlaced(t *testing.T) {
 	leader, uneven := tablettest.StartLeader(t), controltest.NewRackMap(6, 9, 3, 3)
-	require.Equal(t, reserveVolume(t, leader, newClientSelector(uneven)).ID, reserveVolume(t, leader, newClientSelector(uneven)).ID)
+	require.Equal(t, reserveVolume(t, leader, newClientSelector(uneven)).ID,
+		reserveVolume(t, leader, newClientSelector(uneven)).ID)
 
 	leader, healthy := tablettest.StartLeader(t), controltest.NewRackMap(6, 8, 8, 8)
 	degraded := controltest.ChangeRack(healthy, 0, controltest.NodeOutages["down"])
@@ -197,12 +211,16 @@ func TestWritesAndMovesKeepAFailureDomainThatThePolicyLacks(t *testing.T) {
 		policy, expected erasure.Profile
 		rackSizes        []int
 	}{
-		{erasure.Profile{DataCount: 12, ParityCount: 3}, erasure.Profile{DataCount: 6, ParityCount: 3}, []int{4, 4, 4, 4}},
+		{
+			erasure.Profile{DataCount: 12, ParityCount: 3}, erasure.Profile{DataCount: 6, ParityCount: 3},
+			[]int{4, 4, 4, 4},
+		},
 		{erasure.Profile{DataCount: 12, ParityCount: 3}, erasure.Profile{DataCount: 3, ParityCount: 3}, []int{8, 8}},
 		{erasure.Profile{DataCount: 6, ParityCount: 2}, erasure.Profile{DataCount: 3, ParityCount: 3}, []int{8, 8}},
 	} {
 		for _, sourceProfile := range []erasure.Profile{{}, test.expected} {
-			leader, clusterMap := tablettest.StartLeader(t), controltest.NewRackMap(test.policy.DataCount, test.rackSizes...)
+			leader := tablettest.StartLeader(t)
+			clusterMap := controltest.NewRackMap(test.policy.DataCount, test.rackSizes...)
 			next := clusterMap.Config
 			next.Settings.DefaultProfile = test.policy
 			a := newClientSelector(clusterMap.ApplyDelta(cluster.Delta{Version: 2, Config: &next}))

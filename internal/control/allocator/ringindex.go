@@ -28,13 +28,16 @@ const (
 )
 
 // ServeRingIndex serves TakeRingIndex on the root.
-func ServeRingIndex(ctx context.Context, leader *tablet.Leader, _ tablet.RequestID, kind volumemeta.VolumeKind) (uint64, error) {
+func ServeRingIndex(
+	ctx context.Context, leader *tablet.Leader, _ tablet.RequestID, kind volumemeta.VolumeKind,
+) (uint64, error) {
 	key, lockKey := []byte{byte(kind)}, "ring index "+strconv.Itoa(int(kind))
-	return tablet.Update(ctx, leader, tablet.RequestID{}, lockKey, func(transaction *tablet.Transaction) (uint64, error) {
-		index, _, err := ringIndexTable.Get(transaction, key)
-		ringIndexTable.Put(transaction, key, index+1)
-		return index, err
-	})
+	return tablet.Update(ctx, leader, tablet.RequestID{}, lockKey,
+		func(transaction *tablet.Transaction) (uint64, error) {
+			index, _, err := ringIndexTable.Get(transaction, key)
+			ringIndexTable.Put(transaction, key, index+1)
+			return index, err
+		})
 }
 
 // ringIndexSource supplies the indexes of one kind of volume to a tablet.

@@ -50,7 +50,8 @@ type volumeSelector struct {
 
 // getCohortProfile returns the fitted profile of a new volume in cohort.
 func (selector *volumeSelector) getCohortProfile(cohort string) erasure.Profile {
-	return selector.clusterMap.FitProfile(cmp.Or(selector.Profile, selector.clusterMap.GetWriteProfile(cohort, selector.SourceProfile)))
+	return selector.clusterMap.FitProfile(cmp.Or(selector.Profile,
+		selector.clusterMap.GetWriteProfile(cohort, selector.SourceProfile)))
 }
 
 // getPolicyProfile returns the fitted profile that satisfies the cohorts of all of nodes.
@@ -136,7 +137,9 @@ func (selector *volumeSelector) reserveFromRotation() (reservation volumeapi.Res
 	candidates := selector.rotation.usable
 	if len(selector.Avoided) > 0 {
 		candidates = slices.DeleteFunc(slices.Clone(candidates), func(volume volumemeta.Volume) bool {
-			return volume.ContainsShard(func(entry volumemeta.Shard) bool { return slices.Contains(selector.Avoided, entry.Node) })
+			return volume.ContainsShard(func(entry volumemeta.Shard) bool {
+				return slices.Contains(selector.Avoided, entry.Node)
+			})
 		})
 	}
 	if len(candidates) <= OpenVolumeTarget || len(candidates) < selector.OpenTarget {
@@ -170,9 +173,11 @@ func (selector *volumeSelector) selectUsableVolumes(open []volumemeta.Volume) []
 		nodes := volume.ListSlotNodes()
 		isOutdated := environment.PrecedesCollection(&volume) ||
 			volume.CreationWave != selector.clusterMap.Wave.ID && volume.Profile != selector.getPolicyProfile(nodes) ||
-			selector.Profile != erasure.Profile{} && volume.Profile.ParityCount != selector.clusterMap.FitProfile(selector.Profile).ParityCount
+			selector.Profile != erasure.Profile{} &&
+				volume.Profile.ParityCount != selector.clusterMap.FitProfile(selector.Profile).ParityCount
 		cost := selector.getLayoutCost(volume.Profile, nodes)
-		return isOutdated || !selector.canStoreRow(&volume) || !selector.isProtected(&volume) || cost > 0 && cost > getNewCost()
+		return isOutdated || !selector.canStoreRow(&volume) || !selector.isProtected(&volume) ||
+			cost > 0 && cost > getNewCost()
 	})
 }
 
@@ -189,14 +194,16 @@ func (selector *volumeSelector) getLayoutCost(profile erasure.Profile, nodes []t
 func (selector *volumeSelector) canStoreRow(volume *volumemeta.Volume) bool {
 	return !slices.ContainsFunc(volume.Shards, func(entry volumemeta.Shard) bool {
 		node := selector.clusterMap.Nodes[entry.Node]
-		return !selector.clusterMap.IsShardHealthy(entry) || !selector.isWritable(node) || !entry.Role.IsData() && !selector.clusterMap.HasCapacityForRow(node, volume.Profile, selector.Use)
+		return !selector.clusterMap.IsShardHealthy(entry) || !selector.isWritable(node) ||
+			!entry.Role.IsData() && !selector.clusterMap.HasCapacityForRow(node, volume.Profile, selector.Use)
 	})
 }
 
 // isProtected can be false for an open volume after a change of the policy, of a node's rack, or of the set of racks.
 func (selector *volumeSelector) isProtected(volume *volumemeta.Volume) bool {
 	policy := selector.getPolicyProfile(volume.ListSlotNodes())
-	return cluster.CombineProfiles(volume.Profile, policy) == volume.Profile && selector.clusterMap.SurvivesFailureDomain(volume)
+	return cluster.CombineProfiles(volume.Profile, policy) == volume.Profile &&
+		selector.clusterMap.SurvivesFailureDomain(volume)
 }
 
 // TakeRingIndex falls back to a sequence of the tablet's own, which interleaves with those of the other tablets.
@@ -219,19 +226,23 @@ func (selector *volumeSelector) createVolume() (volumemeta.Volume, volumemeta.Al
 		return volumemeta.Volume{}, volumemeta.Allocation{}, err
 	}
 	volume := volumemeta.Volume{
-		Kind: selector.Kind, Code: settings.Code, Profile: profile, CreatedAt: now, CreationWave: selector.clusterMap.Wave.ID,
-		CreationCollectionEpoch: selector.clusterMap.CollectionEpoch, Verified: volumemeta.ScrubMark{Time: now, Epoch: selector.clusterMap.ScrubEpoch},
-		IsNarrowed: profile != selector.clusterMap.GetPolicyProfile(nodes),
+		Kind: selector.Kind, Code: settings.Code, Profile: profile, CreatedAt: now,
+		CreationWave:            selector.clusterMap.Wave.ID,
+		CreationCollectionEpoch: selector.clusterMap.CollectionEpoch,
+		Verified:                volumemeta.ScrubMark{Time: now, Epoch: selector.clusterMap.ScrubEpoch},
+		IsNarrowed:              profile != selector.clusterMap.GetPolicyProfile(nodes),
 	}
 	for _, role := range settings.Code.ListRoles(profile) {
 		node := selector.clusterMap.Nodes[nodes[settings.Code.GetSlot(role)]]
-		volume.Shards = append(volume.Shards, volumemeta.Shard{Number: volume.ShardCount, Role: role, Node: node.ID, AuditedEpoch: node.Epoch})
+		volume.Shards = append(volume.Shards,
+			volumemeta.Shard{Number: volume.ShardCount, Role: role, Node: node.ID, AuditedEpoch: node.Epoch})
 		volume.ShardCount++
 	}
 	volume.SortShards()
 	selector.hasCreatedVolume = true
 	volume.CapacityBlocks = GetCapacityBlocks(selector.clusterMap, &volume)
-	allocation, err := volumemeta.CreateVolume(selector.transaction, selector.tabletID, selector.clusterMap.Restore.Epoch, &volume, volume.CapacityBlocks)
+	allocation, err := volumemeta.CreateVolume(selector.transaction, selector.tabletID,
+		selector.clusterMap.Restore.Epoch, &volume, volume.CapacityBlocks)
 	return volume, allocation, err
 }
 

@@ -48,26 +48,30 @@ func HasEnoughSpace(clusterMap *cluster.Map, use shard.SpaceUse, avoided ...topo
 		use     shard.SpaceUse
 		avoided string
 	}
-	return cluster.DeriveFromVersion(clusterMap, key{use, fmt.Sprint(slices.Sorted(slices.Values(avoided)))}, func() bool {
-		return hasEnoughNodes(clusterMap, func(node cluster.Node) bool {
-			return acceptsRows(clusterMap, node, use) && !slices.Contains(avoided, node.ID)
+	return cluster.DeriveFromVersion(clusterMap, key{use, fmt.Sprint(slices.Sorted(slices.Values(avoided)))},
+		func() bool {
+			return hasEnoughNodes(clusterMap, func(node cluster.Node) bool {
+				return acceptsRows(clusterMap, node, use) && !slices.Contains(avoided, node.ID)
+			})
 		})
-	})
 }
 
 // HasEnoughServingNodes reports whether the nodes that are up and in service hold a volume of the full width.
 func HasEnoughServingNodes(clusterMap *cluster.Map) bool {
 	type key struct{}
-	return cluster.DeriveFromVersion(clusterMap, key{}, func() bool { return hasEnoughNodes(clusterMap, isServingStorage) })
+	return cluster.DeriveFromVersion(clusterMap, key{}, func() bool {
+		return hasEnoughNodes(clusterMap, isServingStorage)
+	})
 }
 
-// hasEnoughNodes reports whether a new volume on the writable nodes would be as wide as one on all nodes that are neither lost
-// nor draining. Slots that share a node and narrower stripes cost space, a repair and a merge, which a move can avoid by waiting.
-// The protection of a move's destination does not depend on it.
+// hasEnoughNodes reports whether a new volume on the writable nodes would be as wide as one on all nodes that are
+// neither lost nor draining. Slots that share a node and narrower stripes cost space, a repair and a merge, which a
+// move can avoid by waiting. The protection of a move's destination does not depend on it.
 func hasEnoughNodes(clusterMap *cluster.Map, isWritable func(cluster.Node) bool) bool {
 	remaining, writable := clusterMap.ListNodes(cluster.Node.IsRemainingStorage), clusterMap.ListNodes(isWritable)
 	for cohort := range clusterMap.CountCohortNodes() {
-		if policy := clusterMap.GetPolicy(cohort).Profile; cluster.GetAttainableDomain(writable, policy) < cluster.GetAttainableDomain(remaining, policy) {
+		policy := clusterMap.GetPolicy(cohort).Profile
+		if cluster.GetAttainableDomain(writable, policy) < cluster.GetAttainableDomain(remaining, policy) {
 			return false
 		}
 	}
@@ -77,5 +81,6 @@ func hasEnoughNodes(clusterMap *cluster.Map, isWritable func(cluster.Node) bool)
 func isServingStorage(node cluster.Node) bool { return node.IsUpStorage() && node.IsInService() }
 
 func acceptsRows(clusterMap *cluster.Map, node cluster.Node, use shard.SpaceUse) bool {
-	return node.IsUpStorage() && node.IsInService() && clusterMap.HasCapacityForRow(node, clusterMap.GetPolicy(node.Cohort).Profile, use)
+	return node.IsUpStorage() && node.IsInService() &&
+		clusterMap.HasCapacityForRow(node, clusterMap.GetPolicy(node.Cohort).Profile, use)
 }

@@ -12,14 +12,16 @@ import (
 )
 
 const (
-	// OpenVolumeTarget is the number of volumes of each kind over which a tablet spreads the rows of gateways at a low rate.
+	// OpenVolumeTarget is the number of volumes of each kind over which a tablet spreads the rows of gateways at a low
+	// rate.
 	OpenVolumeTarget = 4
 	// clusterOpenVolumeTarget bounds the sum of those volumes over the tablets, unless each has only one.
 	clusterOpenVolumeTarget = 256
-	// blocksPerSecondPerVolume is the rate of writes to each slot for which a tablet opens another volume. It is a full row
-	// per second by default, and 2% of the time of a hard disk.
+	// blocksPerSecondPerVolume is the rate of writes to each slot for which a tablet opens another volume. It is a full
+	// row per second by default, and 2% of the time of a hard disk.
 	blocksPerSecondPerVolume = (1 << 20) / shard.BlockSize
-	// These are the time constants of the rates. Gateways report up to a reservation at once, which must not count as a volume's rate.
+	// These are the time constants of the rates. Gateways report up to a reservation at once, which must not count as a
+	// volume's rate.
 	generalRatePeriod = 5 * time.Second
 	stagingRatePeriod = time.Minute
 	// keptPeakFactor keeps the volumes of a rate that fluctuates from being sealed and opened again.
@@ -35,12 +37,15 @@ func getOpenVolumeTarget(tabletCount int) int {
 type writeLoad struct {
 	mutex     sync.Mutex
 	updatedAt time.Time
-	// blocksPerSecond is a moving average. peakVolumeCount is the highest result of recordBlocks, and decays with the pack delay.
+	// blocksPerSecond is a moving average. peakVolumeCount is the highest result of recordBlocks, and decays with the
+	// pack delay.
 	blocksPerSecond, peakVolumeCount float64
 }
 
 // recordBlocks returns the number of open volumes that the rate needs, up to those that have a slot on each node.
-func (load *writeLoad) recordBlocks(clusterMap *cluster.Map, kind volumemeta.VolumeKind, blockCount int64) (volumeCount int) {
+func (load *writeLoad) recordBlocks(
+	clusterMap *cluster.Map, kind volumemeta.VolumeKind, blockCount int64,
+) (volumeCount int) {
 	period, settings := generalRatePeriod, clusterMap.Settings
 	if kind == volumemeta.StagingVolume {
 		period = stagingRatePeriod

@@ -135,7 +135,8 @@ func (collector *Collector) collectMarkers(ctx context.Context) error {
 func (collector *Collector) getCutoffs() metadata.Cutoffs {
 	settings, now := collector.Cluster.GetMap().Settings, collector.Leader.GetClock().GetTime()
 	return metadata.Cutoffs{
-		Garbage: now.Add(-settings.GarbageDelay), Upload: now.Add(-settings.UploadExpiry), Lease: collector.getLeaseCutoff(),
+		Garbage: now.Add(-settings.GarbageDelay), Upload: now.Add(-settings.UploadExpiry),
+		Lease: collector.getLeaseCutoff(),
 	}
 }
 

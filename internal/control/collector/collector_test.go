@@ -22,7 +22,9 @@ func TestRequestedCollectionCorrectsASuspendedClockFirst(t *testing.T) {
 	root := &controltest.StubRoot{}
 	term, _ := controltest.StartConfirmedTerm(t, root)
 	c := newTestCollector(t, term)
-	root.Delta.Store(&cluster.Delta{Version: 1, Config: &cluster.Config{FormatVersion: cluster.FormatVersion, CollectionEpoch: 1, CollectionRequestedAt: time.Now()}})
+	root.Delta.Store(&cluster.Delta{Version: 1, Config: &cluster.Config{
+		FormatVersion: cluster.FormatVersion, CollectionEpoch: 1, CollectionRequestedAt: time.Now(),
+	}})
 	_, err := c.Cluster.SyncMap(t.Context())
 	require.NoError(t, err)
 	shared := c.Leader.GetClock()
@@ -38,7 +40,8 @@ func TestRequestedCollectionCorrectsASuspendedClockFirst(t *testing.T) {
 	defer cancel()
 	collection.Go(func() { c.collectGarbage(ctx) })
 	require.Eventually(t, func() bool { return c.collections.collected.Load() != nil }, time.Minute, time.Millisecond)
-	require.WithinDuration(t, time.Now(), shared.GetTime(), time.Minute, "the request was served with a cutoff that precedes it")
+	require.WithinDuration(t, time.Now(), shared.GetTime(), time.Minute,
+		"the request was served with a cutoff that precedes it")
 }
 
 // An earlier leader whose time was ahead, by less than clock.MaxSkew, has committed the deletion.

@@ -19,8 +19,9 @@ import (
 	"restripe/internal/storage"
 )
 
-// moveAnnouncer orders the release of old copies after the destinations have stored the count of moved bytes. A node that has
-// stored it refuses a root that has lost the move, which would take the only copy for the row of a failed move.
+// moveAnnouncer orders the release of old copies after the destinations have stored the count of moved bytes. A node
+// that has stored it refuses a root that has lost the move, which would take the only copy for the row of a failed
+// move.
 type moveAnnouncer struct {
 	// commitMutex is held for reading from before a move's transaction until the index is marked.
 	commitMutex sync.RWMutex
@@ -61,14 +62,18 @@ func (collector *Collector) announceMoves(ctx context.Context, cutoffs metadata.
 	return err
 }
 
-// listUnauditedDestinations returns no volume if the tablet has no old copy. The audit that follows a seal has carried the count
-// of all moves into its volume.
-func (collector *Collector) listUnauditedDestinations(ctx context.Context) (destinations []volumemeta.Volume, err error) {
+// listUnauditedDestinations returns no volume if the tablet has no old copy. The audit that follows a seal has carried
+// the count of all moves into its volume.
+func (collector *Collector) listUnauditedDestinations(
+	ctx context.Context,
+) (destinations []volumemeta.Volume, err error) {
 	hasOldCopies := false
 	err = collector.Index.UseView(ctx, nil, func(view *volumeindex.View) {
 		for _, entry := range view.Entries {
 			hasOldCopies = hasOldCopies || entry.State.Usage.OldCopyBytes > 0
-			isAudited := !slices.ContainsFunc(entry.State.Shards, func(current volumemeta.Shard) bool { return !current.IsTrimmed })
+			isAudited := !slices.ContainsFunc(entry.State.Shards, func(current volumemeta.Shard) bool {
+				return !current.IsTrimmed
+			})
 			if entry.State.Kind == volumemeta.PackedVolume && !isAudited {
 				destinations = append(destinations, entry.State.Volume)
 			}
@@ -80,8 +85,8 @@ func (collector *Collector) listUnauditedDestinations(ctx context.Context) (dest
 	return destinations, err
 }
 
-// sendLineage has the nodes of volumes that are up store the root's lineage. It fails if more calls for one volume fail than its
-// profile has parities.
+// sendLineage has the nodes of volumes that are up store the root's lineage. It fails if more calls for one volume fail
+// than its profile has parities.
 func (collector *Collector) sendLineage(ctx context.Context, volumes []volumemeta.Volume) error {
 	clusterMap := collector.Cluster.GetMap()
 	locations := listUpLocations(clusterMap, volumes)
@@ -94,14 +99,17 @@ func (collector *Collector) sendLineage(ctx context.Context, volumes []volumemet
 	}
 	var mutex sync.Mutex
 	failures := map[topology.NodeID]error{}
-	fanout.RunOnNodes(ctx, collector.Cluster, slices.Collect(maps.Keys(locations)), func(ctx context.Context, peer topology.Peer) {
-		// A punch without ranges only passes the node's check of the lineage. A node that refuses this root refuses its earlier states too.
-		if err := collector.Storage.PunchRanges(ctx, locations[peer], nil); err != nil && !errors.Is(err, storage.ErrObsoleteLeader) {
-			mutex.Lock()
-			defer mutex.Unlock()
-			failures[peer.ID] = fmt.Errorf("node %s: %w", clusterMap.Nodes[peer.ID].Name, err)
-		}
-	})
+	fanout.RunOnNodes(ctx, collector.Cluster, slices.Collect(maps.Keys(locations)),
+		func(ctx context.Context, peer topology.Peer) {
+			// A punch without ranges only passes the node's check of the lineage. A node that refuses this root refuses
+			// its earlier states too.
+			if err := collector.Storage.PunchRanges(ctx, locations[peer], nil); err != nil &&
+				!errors.Is(err, storage.ErrObsoleteLeader) {
+				mutex.Lock()
+				defer mutex.Unlock()
+				failures[peer.ID] = fmt.Errorf("node %s: %w", clusterMap.Nodes[peer.ID].Name, err)
+			}
+		})
 	for index := range volumes {
 		var volumeFailures []error
 		for id, failure := range failures {
@@ -110,7 +118,8 @@ func (collector *Collector) sendLineage(ctx context.Context, volumes []volumemet
 			}
 		}
 		if len(volumeFailures) > volumes[index].Profile.ParityCount {
-			return fmt.Errorf("store the count of moved bytes on the nodes of volume %s: %w", volumes[index].ID, errors.Join(volumeFailures...))
+			return fmt.Errorf("store the count of moved bytes on the nodes of volume %s: %w", volumes[index].ID,
+				errors.Join(volumeFailures...))
 		}
 	}
 	return nil

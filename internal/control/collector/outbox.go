@@ -34,10 +34,11 @@ func FlushOutboxes(ctx context.Context, client *mapclient.Client, clusterMap *cl
 }
 
 func (collector *Collector) newOutbox() metadata.Outbox {
-	return metadata.Outbox{Leader: collector.Leader, Router: collector.Cluster.Router, ConfirmLineage: func(ctx context.Context) error {
-		_, err := collector.Lineage.ConfirmLineage(ctx)
-		return err
-	}}
+	return metadata.Outbox{Leader: collector.Leader, Router: collector.Cluster.Router,
+		ConfirmLineage: func(ctx context.Context) error {
+			_, err := collector.Lineage.ConfirmLineage(ctx)
+			return err
+		}}
 }
 
 // deliverer empties the outbox of a tablet in the background.

@@ -37,9 +37,9 @@ import (
 	"restripe/internal/tablet/table"
 )
 
-// finishedRequestTable holds, under the empty key, the Config.PackingEpoch whose moves have ended. That keeps each new leader
-// from rewriting every row that has a dead byte. requestFailureTable has the single key requestFailureKey, for the
-// PackingSummary.RequestFailure of that epoch. The counters of PackingSummary share their prefix.
+// finishedRequestTable holds, under the empty key, the Config.PackingEpoch whose moves have ended. That keeps each new
+// leader from rewriting every row that has a dead byte. requestFailureTable has the single key requestFailureKey, for
+// the PackingSummary.RequestFailure of that epoch. The counters of PackingSummary share their prefix.
 const (
 	finishedRequestTable table.Table[uint64] = 'i'
 	requestFailureTable  table.Table[string] = 'i'
@@ -47,7 +47,8 @@ const (
 
 var requestFailureKey = []byte("failure")
 
-// maxSealedPassCount is the number of successive passes of a request after which a sealed destination counts as a failure.
+// maxSealedPassCount is the number of successive passes of a request after which a sealed destination counts as a
+// failure.
 const maxSealedPassCount = 32
 
 // passCheckInterval is the least time between two passes. A requested pass without progress is repeated within
@@ -142,9 +143,10 @@ func (compactor *Compactor) Run(ctx context.Context) {
 			return err
 		}
 		interval := packing.GetPassInterval(compactor.Cluster.GetMap().Settings)
-		compactor.Collector.GetRequestSignal().WaitUntil(ctx, min(interval-time.Since(passEndedAt), settingsCheckInterval), func() bool {
-			return hasBacklog || compactor.hasNewDamage.Load() || compactor.getUnfinishedRequest() != nil
-		})
+		compactor.Collector.GetRequestSignal().WaitUntil(ctx,
+			min(interval-time.Since(passEndedAt), settingsCheckInterval), func() bool {
+				return hasBacklog || compactor.hasNewDamage.Load() || compactor.getUnfinishedRequest() != nil
+			})
 		if request := compactor.getUnfinishedRequest(); request != nil {
 			return compactor.serveRequest(ctx, request)
 		}
@@ -158,7 +160,8 @@ func (compactor *Compactor) Run(ctx context.Context) {
 
 // getUnfinishedRequest returns nil unless a request awaits its moves.
 func (compactor *Compactor) getUnfinishedRequest() *collector.Request {
-	if request := compactor.Collector.GetCollectedRequest(); request != nil && request.Epoch > compactor.finishedEpoch.Load() {
+	request := compactor.Collector.GetCollectedRequest()
+	if request != nil && request.Epoch > compactor.finishedEpoch.Load() {
 		return request
 	}
 	return nil
@@ -206,7 +209,8 @@ func (compactor *Compactor) serveRequest(ctx context.Context, request *collector
 		if err != nil {
 			return err
 		}
-		// The audit that follows a seal punches the blocks of failed moves, which may hold bytes that are deleted later.
+		// The audit that follows a seal punches the blocks of failed moves, which may hold bytes that are deleted
+		// later.
 		err = compactor.sealVolumes(ctx, func(volumes []packing.Volume) (open []shard.VolumeID) {
 			for _, volume := range volumes {
 				if volume.Kind == volumemeta.PackedVolume && !volume.IsSealed {
@@ -248,7 +252,9 @@ func (compactor *Compactor) finishRequest(ctx context.Context, epoch uint64) err
 
 // runRequestedPasses runs passes until one finds no work. Like the deletion of files, it gives up once they have failed
 // for a time without any progress, and returns that failure.
-func (compactor *Compactor) runRequestedPasses(ctx context.Context, request collector.RequestID) (failure string, err error) {
+func (compactor *Compactor) runRequestedPasses(
+	ctx context.Context, request collector.RequestID,
+) (failure string, err error) {
 	compactor.stateMutex.Lock()
 	clear(compactor.unreadableMembers)
 	compactor.stateMutex.Unlock()
@@ -261,8 +267,8 @@ func (compactor *Compactor) runRequestedPasses(ctx context.Context, request coll
 	failedPassCount := 0
 	for {
 		hasProgressed, passErr := compactor.runPass(ctx, policy, request.Epoch, time.Time{})
-		// The old copies may occupy the space that the next pass needs. Even a pass without work can follow some: the last
-		// background moves may have committed after the request freed the garbage.
+		// The old copies may occupy the space that the next pass needs. Even a pass without work can follow some: the
+		// last background moves may have committed after the request freed the garbage.
 		if err := compactor.Collector.FreeGarbage(ctx, metadata.Cutoffs{SelectsOldCopies: true}); err != nil {
 			return "", err
 		}
@@ -273,8 +279,10 @@ func (compactor *Compactor) runRequestedPasses(ctx context.Context, request coll
 		if hasProgressed {
 			failedPassCount = 0
 		}
-		isTransient := errors.Is(passErr, errSourcesFreed) || errors.Is(passErr, allocator.ErrDestinationOutdated) || errors.Is(passErr, errAwaitsAudit) ||
-			errors.Is(passErr, errSourceShardsChanged) || errors.Is(passErr, shard.ErrSealed) && failedPassCount <= maxSealedPassCount
+		isTransient := errors.Is(passErr, errSourcesFreed) || errors.Is(passErr, allocator.ErrDestinationOutdated) ||
+			errors.Is(passErr, errAwaitsAudit) ||
+			errors.Is(passErr, errSourceShardsChanged) ||
+			errors.Is(passErr, shard.ErrSealed) && failedPassCount <= maxSealedPassCount
 		streak = streak.AddFailure(hasProgressed || isTransient)
 		if streak.IsPersistent() {
 			compactor.Logger.Warn("garbage collection ends with moves left", "error", passErr)
@@ -289,9 +297,11 @@ func (compactor *Compactor) runRequestedPasses(ctx context.Context, request coll
 	}
 }
 
-// RunPass starts no move after deadline, or once the collection epoch is no longer epoch. A zero deadline disables both.
-// hasProgressed ignores the members of partial rows that were copied only because others were.
-func (compactor *Compactor) runPass(ctx context.Context, policy packing.Policy, epoch uint64, deadline time.Time) (hasProgressed bool, err error) {
+// RunPass starts no move after deadline, or once the collection epoch is no longer epoch. A zero deadline disables
+// both. hasProgressed ignores the members of partial rows that were copied only because others were.
+func (compactor *Compactor) runPass(
+	ctx context.Context, policy packing.Policy, epoch uint64, deadline time.Time,
+) (hasProgressed bool, err error) {
 	// A tablet that has lost moves would issue the blocks of their rows again.
 	if compactor.Cluster.GetMap().Restore.HasLostMoves {
 		return false, nil
@@ -313,10 +323,12 @@ func (compactor *Compactor) runPass(ctx context.Context, policy packing.Policy, 
 
 // isPostponement reports whether err only leaves moves to the next pass.
 func isPostponement(err error) bool {
-	return errors.Is(err, errAwaitsOldCopies) || errors.Is(err, errSourcesFreed) || errors.Is(err, allocator.ErrDestinationOutdated) || errors.Is(err, errSourceShardsChanged)
+	return errors.Is(err, errAwaitsOldCopies) || errors.Is(err, errSourcesFreed) ||
+		errors.Is(err, allocator.ErrDestinationOutdated) || errors.Is(err, errSourceShardsChanged)
 }
 
-// recordPassOutcome ignores a destination that was sealed during its move. Every wave does that, and the next pass uses another volume.
+// recordPassOutcome ignores a destination that was sealed during its move. Every wave does that, and the next pass uses
+// another volume.
 func (compactor *Compactor) recordPassOutcome(err error) {
 	compactor.stateMutex.Lock()
 	defer compactor.stateMutex.Unlock()
@@ -345,14 +357,17 @@ func (compactor *Compactor) listVolumes(ctx context.Context) (volumes []packing.
 				VolumeState: *state, CapacityBlocks: allocator.GetCapacityBlocks(clusterMap, &state.Volume),
 				IsClosed:         state.IsSealed || view.Environment.PrecedesCollection(&state.Volume),
 				AwaitsConversion: clusterMap.Wave.IsActive() && entry.AwaitsConversion(),
-				IsUnreadable:     entry.GetFaultTolerance() < 0, IsAuditing: entry.Step.Action == planner.Audit && entry.Step.Err == nil,
+				IsUnreadable:     entry.GetFaultTolerance() < 0, IsAuditing: entry.Step.Action == planner.Audit &&
+					entry.Step.Err == nil,
 			})
 		}
 	})
 	return volumes, err
 }
 
-func (compactor *Compactor) sealVolumes(ctx context.Context, selectVolumes func([]packing.Volume) []shard.VolumeID) error {
+func (compactor *Compactor) sealVolumes(
+	ctx context.Context, selectVolumes func([]packing.Volume) []shard.VolumeID,
+) error {
 	volumes, err := compactor.listVolumes(ctx)
 	if err != nil {
 		return err

@@ -88,17 +88,19 @@ func TestNewLeaderResumesABackgroundPassWithoutItsInterval(t *testing.T) {
 
 func TestBackgroundPassFailsNoRequest(t *testing.T) {
 	leader, _ := tablettest.StartLeaderWithRouter(t, func(host *tablet.Host) {
-		metadata.RegisterHandlers(host, func(volume *volumemeta.Volume, extent shard.Extent) (isGone bool, mayRecover bool) {
+		metadata.RegisterHandlers(host, func(volume *volumemeta.Volume, extent shard.Extent) (isGone bool,
+			mayRecover bool) {
 			return redundancy.IsExtentLost(new(cluster.Map), volume, extent)
 		}, nil)
 	})
 	m := &Compactor{}
 	getSummaryAfterPass := func(passErr error) reporting.PackingSummary {
 		m.recordPassOutcome(passErr)
-		summary, err := tablet.View(t.Context(), leader, func(reader tablet.Reader) (summary reporting.PackingSummary, err error) {
-			err = m.ReadSummary(reader, &summary)
-			return summary, err
-		})
+		summary, err := tablet.View(t.Context(), leader,
+			func(reader tablet.Reader) (summary reporting.PackingSummary, err error) {
+				err = m.ReadSummary(reader, &summary)
+				return summary, err
+			})
 		require.NoError(t, err)
 		return summary
 	}
@@ -111,26 +113,34 @@ func TestBackgroundPassFailsNoRequest(t *testing.T) {
 func TestRequestFreesOldCopyOfMoveThatPrecedesItsPasses(t *testing.T) {
 	ctx := t.Context()
 	leader, router := tablettest.StartLeaderWithRouter(t, func(host *tablet.Host) {
-		metadata.RegisterHandlers(host, func(volume *volumemeta.Volume, extent shard.Extent) (isGone bool, mayRecover bool) {
+		metadata.RegisterHandlers(host, func(volume *volumemeta.Volume, extent shard.Extent) (isGone bool,
+			mayRecover bool) {
 			return redundancy.IsExtentLost(new(cluster.Map), volume, extent)
 		}, nil)
 	})
-	_, err := metadata.UpdateMarker.Call(ctx, router, leader.GetID(), metadata.MarkerRequest{Action: metadata.CreateMarker})
+	_, err := metadata.UpdateMarker.Call(ctx, router, leader.GetID(),
+		metadata.MarkerRequest{Action: metadata.CreateMarker})
 	require.NoError(t, err)
 	requireUpdate := func(update func(*tablet.Transaction) error) {
 		require.NoError(t, tablet.UpdateLocally(ctx, leader, "", update))
 	}
 	createExtent := func(kind volumemeta.VolumeKind, offset int64) shard.Extent {
-		volume := volumemeta.Volume{Kind: kind, Code: metadata.NewDefaultSettings().Code, Profile: metadata.NewDefaultSettings().DefaultProfile}
+		volume := volumemeta.Volume{
+			Kind: kind, Code: metadata.NewDefaultSettings().Code, Profile: metadata.NewDefaultSettings().DefaultProfile,
+		}
 		requireUpdate(func(transaction *tablet.Transaction) error {
 			allocation, err := volumemeta.CreateVolume(transaction, leader.GetID(), 0, &volume, 100)
 			volumemeta.ReserveBlocks(transaction, volume.ID, allocation, 1)
 			return err
 		})
-		return shard.Extent{Volume: volume.ID, Length: 10, Shape: shard.RowShape{ChunkBlocks: 1, UsedSlots: 1}, Offset: offset}
+		return shard.Extent{
+			Volume: volume.ID, Length: 10, Shape: shard.RowShape{ChunkBlocks: 1, UsedSlots: 1}, Offset: offset,
+		}
 	}
 	staged, packed := createExtent(volumemeta.StagingVolume, 0), createExtent(volumemeta.PackedVolume, 100)
-	address := metadata.ContentAddress{ObjectAddress: metadata.ObjectAddress{Key: "key"}, Content: metadata.NewContentID()}
+	address := metadata.ContentAddress{
+		ObjectAddress: metadata.ObjectAddress{Key: "key"}, Content: metadata.NewContentID(),
+	}
 	requireUpdate(func(transaction *tablet.Transaction) error {
 		return metadata.ImportObject(transaction, metadata.CommitObjectRequest{
 			BodyRequest: metadata.BodyRequest{ContentAddress: address, Extent: &staged, EndOffset: staged.Length},
@@ -140,7 +150,8 @@ func TestRequestFreesOldCopyOfMoveThatPrecedesItsPasses(t *testing.T) {
 	requireUpdate(func(transaction *tablet.Transaction) error {
 		members, err := volumemeta.ListRowMembers(transaction, staged.Volume, staged.Block)
 		require.NoError(t, err)
-		_, err = volumemeta.CommitMove(transaction, volumemeta.Move{Members: []volumemeta.MovedMember{{Member: members[0], NewExtent: packed}}})
+		_, err = volumemeta.CommitMove(transaction,
+			volumemeta.Move{Members: []volumemeta.MovedMember{{Member: members[0], NewExtent: packed}}})
 		return err
 	})
 	getOldCopyBytes := func() int64 {
@@ -164,7 +175,8 @@ func newTestMover(t *testing.T, leader *tablet.Leader, controlBudget *budget.Con
 	client.GetMap().Settings = metadata.NewDefaultSettings()
 	index := volumeindex.New(t.Context(), leader, client, controlBudget)
 	return New(Dependencies{
-		Leader: leader, Cluster: client, Budget: controlBudget, Logger: slog.Default(), Index: index, Shares: workload.NewShares(),
+		Leader: leader, Cluster: client, Budget: controlBudget, Logger: slog.Default(), Index: index,
+		Shares:    workload.NewShares(),
 		Allocator: allocator.New(leader, client, index.NoteChanges),
 		Collector: collector.New(collector.Dependencies{Leader: leader, Cluster: client, Index: index}),
 	})
@@ -172,7 +184,8 @@ func newTestMover(t *testing.T, leader *tablet.Leader, controlBudget *budget.Con
 
 const unreachableBuilder topology.NodeID = 11
 
-// failMoveOnBrokenLink returns a compactor whose tablet prefers only unreachableBuilder, and the error of a move on that node.
+// failMoveOnBrokenLink returns a compactor whose tablet prefers only unreachableBuilder, and the error of a move on
+// that node.
 func failMoveOnBrokenLink(t *testing.T) (*Compactor, error) {
 	const nodeCount = 12
 	credentials := rpctest.NewCredentials(t)
@@ -199,7 +212,9 @@ func TestOnlyLinkErrorsOfMovesCountAsFailedWork(t *testing.T) {
 	t.Parallel()
 	compactor, linkErr := failMoveOnBrokenLink(t)
 	// The decoded error is that of a builder's own link, which no other leader avoids.
-	for passErr, isExpected := range map[error]bool{linkErr: true, errkind.EncodeError(linkErr).DecodeError(): false, errkind.NoSpace: false, nil: false} {
+	for passErr, isExpected := range map[error]bool{
+		linkErr: true, errkind.EncodeError(linkErr).DecodeError(): false, errkind.NoSpace: false, nil: false,
+	} {
 		compactor.recordPassOutcome(passErr)
 		require.Equal(t, isExpected, converter.IsLinkError(compactor.GetLastFailure()), "error %v", passErr)
 	}
@@ -227,16 +242,20 @@ func TestMoveIsPostponedIfTheShardsOfAnUnreadableSourceHaveChanged(t *testing.T)
 		changeVolume        func(*volumemeta.Volume)
 		expectsPostponement bool
 	}{
-		"shard is replaced":    {func(volume *volumemeta.Volume) { volume.Shards[0].Number, volume.Shards[0].Node = 1, 2 }, true},
+		"shard is replaced": {func(volume *volumemeta.Volume) {
+			volume.Shards[0].Number, volume.Shards[0].Node = 1, 2
+		}, true},
 		"shards are unchanged": {func(volume *volumemeta.Volume) { volume.HasUnscrubbedDamage = true }, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			leader, router := tablettest.StartLeaderWithRouter(t, func(host *tablet.Host) {
-				metadata.RegisterHandlers(host, func(volume *volumemeta.Volume, extent shard.Extent) (isGone bool, mayRecover bool) {
-					return redundancy.IsExtentLost(new(cluster.Map), volume, extent)
-				}, nil)
+				metadata.RegisterHandlers(host,
+					func(volume *volumemeta.Volume, extent shard.Extent) (isGone bool, mayRecover bool) {
+						return redundancy.IsExtentLost(new(cluster.Map), volume, extent)
+					}, nil)
 			})
-			_, err := metadata.UpdateMarker.Call(t.Context(), router, leader.GetID(), metadata.MarkerRequest{Action: metadata.CreateMarker})
+			_, err := metadata.UpdateMarker.Call(t.Context(), router, leader.GetID(),
+				metadata.MarkerRequest{Action: metadata.CreateMarker})
 			require.NoError(t, err)
 			requireUpdate := func(update func(*tablet.Transaction) error) {
 				require.NoError(t, tablet.UpdateLocally(t.Context(), leader, "", update))
@@ -244,7 +263,8 @@ func TestMoveIsPostponedIfTheShardsOfAnUnreadableSourceHaveChanged(t *testing.T)
 			settings := metadata.NewDefaultSettings()
 			source := volumemeta.Volume{
 				Kind: volumemeta.StagingVolume, Code: settings.Code, Profile: settings.DefaultProfile,
-				Shards: []volumemeta.Shard{{Role: settings.Code.ListRoles(settings.DefaultProfile)[0], Node: 1}}, ShardCount: 2,
+				Shards:     []volumemeta.Shard{{Role: settings.Code.ListRoles(settings.DefaultProfile)[0], Node: 1}},
+				ShardCount: 2,
 			}
 			requireUpdate(func(transaction *tablet.Transaction) error {
 				allocation, err := volumemeta.CreateVolume(transaction, leader.GetID(), 0, &source, 100)
@@ -252,11 +272,15 @@ func TestMoveIsPostponedIfTheShardsOfAnUnreadableSourceHaveChanged(t *testing.T)
 				return err
 			})
 			extent := shard.Extent{Volume: source.ID, Length: 10, Shape: shard.RowShape{ChunkBlocks: 1, UsedSlots: 1}}
-			address := metadata.ContentAddress{ObjectAddress: metadata.ObjectAddress{Key: "key"}, Content: metadata.NewContentID()}
+			address := metadata.ContentAddress{
+				ObjectAddress: metadata.ObjectAddress{Key: "key"}, Content: metadata.NewContentID(),
+			}
 			requireUpdate(func(transaction *tablet.Transaction) error {
 				return metadata.ImportObject(transaction, metadata.CommitObjectRequest{
-					BodyRequest: metadata.BodyRequest{ContentAddress: address, Extent: &extent, EndOffset: extent.Length},
-					Object:      metadata.Object{Content: address.Content, Size: extent.Length},
+					BodyRequest: metadata.BodyRequest{
+						ContentAddress: address, Extent: &extent, EndOffset: extent.Length,
+					},
+					Object: metadata.Object{Content: address.Content, Size: extent.Length},
 				})
 			})
 			requireUpdate(func(transaction *tablet.Transaction) error {
@@ -269,7 +293,8 @@ func TestMoveIsPostponedIfTheShardsOfAnUnreadableSourceHaveChanged(t *testing.T)
 
 			m := newTestMover(t, leader, controltest.NewBudget())
 			outcome := pack.MemberResult{Failure: errkind.EncodeError(errkind.Corrupt.Errorf("too few shards to decode block 0"))}
-			err = m.handleReadOutcome(t.Context(), volumemeta.Member{Key: []byte("key"), Extent: extent}, &source, outcome)
+			err = m.handleReadOutcome(t.Context(), volumemeta.Member{Key: []byte("key"), Extent: extent}, &source,
+				outcome)
 			require.Error(t, err)
 			require.Equal(t, test.expectsPostponement, isPostponement(err), err)
 			require.Equal(t, test.expectsPostponement, len(m.unreadableMembers) == 0)

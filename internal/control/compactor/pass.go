@@ -39,8 +39,8 @@ type movePass struct {
 	moves    errgroup.Group
 	// endedMoves receives a value for each move that ends. It has room for all running ones.
 	endedMoves chan struct{}
-	// hasQuarantine limits the pass to damaged rows, whose members lack redundancy. No other move is worth its space while
-	// the old copies cannot be punched.
+	// hasQuarantine limits the pass to damaged rows, whose members lack redundancy. No other move is worth its space
+	// while the old copies cannot be punched.
 	hasQuarantine bool
 
 	// These fields belong to the goroutine of moveMembers.
@@ -54,7 +54,8 @@ type movePass struct {
 	lacksConversionSpace bool
 	// runningCount is the number of moves whose end has not been received from endedMoves.
 	runningCount int
-	// oldCopyBytes includes the moves of this pass. isThrottled means that a move has been omitted because of getCopyAllowance.
+	// oldCopyBytes includes the moves of this pass. isThrottled means that a move has been omitted because of
+	// getCopyAllowance.
 	oldCopyBytes int64
 	isThrottled  bool
 	startedCount int
@@ -75,9 +76,11 @@ type movePass struct {
 
 func newMovePass(compactor *Compactor, policy packing.Policy, epoch uint64, deadline time.Time) *movePass {
 	return &movePass{
-		Compactor: compactor, policy: policy, epoch: epoch, deadline: deadline, endedMoves: make(chan struct{}, workload.MaxWorkerLimit),
-		packer: packing.NewPacker(policy.Settings), volumes: map[shard.VolumeID]*packing.Volume{},
-		takenRows: map[volumemeta.RowAddress]bool{}, fillerRows: map[volumemeta.RowAddress]bool{}, hasQuarantine: compactor.Cluster.GetMap().Restore.HasQuarantine,
+		Compactor: compactor, policy: policy, epoch: epoch, deadline: deadline,
+		endedMoves: make(chan struct{}, workload.MaxWorkerLimit),
+		packer:     packing.NewPacker(policy.Settings), volumes: map[shard.VolumeID]*packing.Volume{},
+		takenRows: map[volumemeta.RowAddress]bool{}, fillerRows: map[volumemeta.RowAddress]bool{},
+		hasQuarantine: compactor.Cluster.GetMap().Restore.HasQuarantine,
 	}
 }
 
@@ -100,11 +103,13 @@ func (pass *movePass) startAllMoves(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := pass.addRows(ctx, queues[volumemeta.DirtyRow], packing.Candidate{IsUrgent: true, FreesSpace: true}); err != nil {
+	if err := pass.addRows(ctx, queues[volumemeta.DirtyRow],
+		packing.Candidate{IsUrgent: true, FreesSpace: true}); err != nil {
 		return err
 	}
 	sparseRows := queues[volumemeta.SparseRow]
-	if err := pass.addRows(ctx, sparseRows, packing.Candidate{IsUrgent: pass.policy.AreSparseRowsUrgent(sparseRows), FreesSpace: true}); err != nil {
+	if err := pass.addRows(ctx, sparseRows, packing.Candidate{IsUrgent: pass.policy.AreSparseRowsUrgent(sparseRows),
+		FreesSpace: true}); err != nil {
 		return err
 	}
 	if err := pass.addVolumes(ctx, plan.Unpacked, true, pass.policy.SelectUnpacked); err != nil {
@@ -122,8 +127,12 @@ func (pass *movePass) startAllMoves(ctx context.Context) error {
 }
 
 // planMoves takes three reads if there is no work, however many volumes and rows the tablet has.
-func (pass *movePass) planMoves(ctx context.Context) (plan packing.Plan, queues map[volumemeta.RewriteReason][]volumemeta.RewritableRow, err error) {
-	indexed, err := volumemeta.IndexMembers(ctx, pass.Leader, pass.policy.ChunkSize, func() bool { return pass.isInterrupted(ctx) })
+func (pass *movePass) planMoves(
+	ctx context.Context,
+) (plan packing.Plan, queues map[volumemeta.RewriteReason][]volumemeta.RewritableRow, err error) {
+	indexed, err := volumemeta.IndexMembers(ctx, pass.Leader, pass.policy.ChunkSize, func() bool {
+		return pass.isInterrupted(ctx)
+	})
 	pass.Index.NoteChanges(slices.Collect(maps.Keys(indexed))...)
 	if err != nil || pass.isInterrupted(ctx) {
 		return plan, nil, err
@@ -140,7 +149,8 @@ func (pass *movePass) planMoves(ctx context.Context) (plan packing.Plan, queues 
 		plan, pass.hasSurplus = pass.policy.PlanPass(volumes), len(pass.selectSurplus(volumes)) > 0
 	}
 	// Compaction frees no space, so it must leave the clients theirs. In the background it also waits for repair.
-	if len(plan.Sparse) > 0 && (!allocator.HasEnoughSpace(pass.Cluster.GetMap(), shard.GrowthUse) || !pass.deadline.IsZero() && pass.Shares.HasDueRepairs()) {
+	if len(plan.Sparse) > 0 && (!allocator.HasEnoughSpace(pass.Cluster.GetMap(), shard.GrowthUse) ||
+		!pass.deadline.IsZero() && pass.Shares.HasDueRepairs()) {
 		plan.Sparse, plan.SparseBytes = nil, 0
 	}
 	clusterMap := pass.Cluster.GetMap()
@@ -164,21 +174,29 @@ func (pass *movePass) selectSurplus(volumes []packing.Volume) []shard.VolumeID {
 	getKeptCount := func(kind volumemeta.VolumeKind) int {
 		return pass.Allocator.CountKeptVolumes(kind, pass.policy.Settings)
 	}
-	return pass.policy.SelectSurplus(volumes, getKeptCount, pass.policy.GetOpenTarget(pass.remainingBytes, pass.getConcurrency()))
+	return pass.policy.SelectSurplus(volumes, getKeptCount,
+		pass.policy.GetOpenTarget(pass.remainingBytes, pass.getConcurrency()))
 }
 
-// readQueues returns the rows of each queue that may be rewritten. An operation does not delay the removal of deleted bytes.
-func (pass *movePass) readQueues(reader tablet.Reader) (map[volumemeta.RewriteReason][]volumemeta.RewritableRow, error) {
+// readQueues returns the rows of each queue that may be rewritten. An operation does not delay the removal of deleted
+// bytes.
+func (pass *movePass) readQueues(
+	reader tablet.Reader,
+) (map[volumemeta.RewriteReason][]volumemeta.RewritableRow, error) {
 	queues := map[volumemeta.RewriteReason][]volumemeta.RewritableRow{}
-	for _, reason := range []volumemeta.RewriteReason{volumemeta.DirtyRow, volumemeta.SparseRow, volumemeta.PartialRow} {
+	for _, reason := range []volumemeta.RewriteReason{
+		volumemeta.DirtyRow, volumemeta.SparseRow, volumemeta.PartialRow,
+	} {
 		err := volumemeta.ScanRewritableRows(reader, reason, func(row volumemeta.RewritableRow) (bool, error) {
 			if pass.hasQuarantine && (reason != volumemeta.DirtyRow || !row.IsDamaged) {
 				return false, nil
 			}
-			if reason == volumemeta.DirtyRow && !pass.policy.IsOverdue(row) || reason == volumemeta.SparseRow && !pass.policy.IsDue(row.Since) {
+			if reason == volumemeta.DirtyRow && !pass.policy.IsOverdue(row) ||
+				reason == volumemeta.SparseRow && !pass.policy.IsDue(row.Since) {
 				return false, nil
 			}
-			if volume := pass.volumes[row.Volume]; volume != nil && (volume.IsMovable() || reason == volumemeta.DirtyRow && !volume.IsUnreadable) {
+			volume := pass.volumes[row.Volume]
+			if volume != nil && (volume.IsMovable() || reason == volumemeta.DirtyRow && !volume.IsUnreadable) {
 				queues[reason] = append(queues[reason], row)
 			}
 			return len(queues[reason]) < maxQueuedRows, nil
@@ -186,10 +204,12 @@ func (pass *movePass) readQueues(reader tablet.Reader) (map[volumemeta.RewriteRe
 		if err != nil {
 			return nil, err
 		}
-		// A move may have to keep the profile of its sources, so few should mix profiles. Wide ones are last, as their copies may grow.
+		// A move may have to keep the profile of its sources, so few should mix profiles. Wide ones are last, as their
+		// copies may grow.
 		if reason != volumemeta.PartialRow {
 			slices.SortStableFunc(queues[reason], func(a, b volumemeta.RewritableRow) int {
-				return cmp.Compare(pass.volumes[b.Volume].Profile.GetOverhead(), pass.volumes[a.Volume].Profile.GetOverhead())
+				return cmp.Compare(pass.volumes[b.Volume].Profile.GetOverhead(),
+					pass.volumes[a.Volume].Profile.GetOverhead())
 			})
 		}
 	}
@@ -237,7 +257,9 @@ func (pass *movePass) addRows(ctx context.Context, rows []volumemeta.RewritableR
 }
 
 // addPartialRows keeps a tablet from collecting partial rows. Those of compacted volumes have been added already.
-func (pass *movePass) addPartialRows(ctx context.Context, rows []volumemeta.RewritableRow, compacted []shard.VolumeID) error {
+func (pass *movePass) addPartialRows(
+	ctx context.Context, rows []volumemeta.RewritableRow, compacted []shard.VolumeID,
+) error {
 	rows = slices.DeleteFunc(rows, func(row volumemeta.RewritableRow) bool {
 		return pass.takenRows[row.RowAddress] || slices.Contains(compacted, row.Volume)
 	})
@@ -254,12 +276,18 @@ func (pass *movePass) addPartialRows(ctx context.Context, rows []volumemeta.Rewr
 	return pass.addRows(ctx, rows, packing.Candidate{IsUrgent: true, FreesSpace: true})
 }
 
-// AddVolumes takes a page from each of the first volumes in turn, and leaves a volume once an operation has begun on it.
-func (pass *movePass) addVolumes(ctx context.Context, ids []shard.VolumeID, onlyUnpacked bool, selectMembers func([]volumemeta.Member) []packing.Candidate) error {
+// AddVolumes takes a page from each of the first volumes in turn, and leaves a volume once an operation has begun on
+// it.
+func (pass *movePass) addVolumes(
+	ctx context.Context, ids []shard.VolumeID, onlyUnpacked bool,
+	selectMembers func([]volumemeta.Member) []packing.Candidate,
+) error {
 	var queries []volumemeta.MemberQuery
 	for len(ids)+len(queries) > 0 && !pass.isPastDeadline() && !pass.isInterrupted(ctx) {
 		for len(ids) > 0 && len(queries) < pass.getConcurrency() {
-			queries = append(queries, volumemeta.MemberQuery{Volume: ids[0], Limit: memberPageSize, OnlyUnpacked: onlyUnpacked})
+			queries = append(queries, volumemeta.MemberQuery{
+				Volume: ids[0], Limit: memberPageSize, OnlyUnpacked: onlyUnpacked,
+			})
 			ids = ids[1:]
 		}
 		query := queries[0]
@@ -291,7 +319,9 @@ func (pass *movePass) addMembers(ctx context.Context, members []packing.Candidat
 	members = slices.DeleteFunc(members, func(member packing.Candidate) bool {
 		isUnreadable := !pass.unreadableMembers[string(member.Key)].IsZero()
 		if isUnreadable && pass.omissionErr == nil {
-			pass.omissionErr = wrapReadError(member.Extent, errkind.Corrupt.Errorf("an earlier move could not decode or verify the extent at offset %d", member.Extent.Offset))
+			pass.omissionErr = wrapReadError(member.Extent,
+				errkind.Corrupt.Errorf("an earlier move could not decode or verify the extent at offset %d",
+					member.Extent.Offset))
 		}
 		return isUnreadable || pass.takenRows[volumemeta.GetRowAddress(member.Extent)]
 	})
@@ -307,7 +337,8 @@ func (pass *movePass) startMoves(ctx context.Context, rows []packing.Row) {
 		for ; pass.runningCount >= pass.getConcurrency(); pass.runningCount-- {
 			<-pass.endedMoves
 		}
-		pass.isThrottled = pass.oldCopyBytes >= getCopyAllowance(clusterMap, pass.Shares.GetShare(clusterMap, workload.MoveWork))
+		pass.isThrottled = pass.oldCopyBytes >= getCopyAllowance(clusterMap,
+			pass.Shares.GetShare(clusterMap, workload.MoveWork))
 		if pass.isInterrupted(ctx) {
 			return
 		}
@@ -366,6 +397,7 @@ func (pass *movePass) isPastDeadline() bool {
 func (pass *movePass) isInterrupted(ctx context.Context) bool {
 	pass.outcomeMutex.Lock()
 	defer pass.outcomeMutex.Unlock()
-	return ctx.Err() != nil || pass.admissionErr != nil || pass.isThrottled || pass.failureCount > pass.getConcurrency() ||
+	return ctx.Err() != nil || pass.admissionErr != nil || pass.isThrottled ||
+		pass.failureCount > pass.getConcurrency() ||
 		!pass.deadline.IsZero() && pass.Cluster.GetMap().CollectionEpoch != pass.epoch
 }

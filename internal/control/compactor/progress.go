@@ -36,16 +36,18 @@ type passProgress struct {
 // getRequestCutoff returns the time at which any leader began the passes of request. A later one would select the
 // output of those passes, and the writes and deletions since, so each change of leader would add to the work.
 func (progress *passProgress) getRequestCutoff(ctx context.Context, request collector.RequestID) (time.Time, error) {
-	return tablet.Update(ctx, progress.leader, tablet.RequestID{}, "", func(transaction *tablet.Transaction) (time.Time, error) {
-		pass, exists, err := requestedPassTable.Get(transaction, []byte(requestedPassKey))
-		isSameRequest := exists && pass.Request.Epoch == request.Epoch && pass.Request.RequestedAt.Equal(request.RequestedAt)
-		if err != nil || isSameRequest {
-			return pass.Cutoff, err
-		}
-		pass = requestedPass{Request: request, Cutoff: transaction.GetTime()}
-		requestedPassTable.Put(transaction, []byte(requestedPassKey), pass)
-		return pass.Cutoff, nil
-	})
+	return tablet.Update(ctx, progress.leader, tablet.RequestID{}, "",
+		func(transaction *tablet.Transaction) (time.Time, error) {
+			pass, exists, err := requestedPassTable.Get(transaction, []byte(requestedPassKey))
+			isSameRequest := exists && pass.Request.Epoch == request.Epoch &&
+				pass.Request.RequestedAt.Equal(request.RequestedAt)
+			if err != nil || isSameRequest {
+				return pass.Cutoff, err
+			}
+			pass = requestedPass{Request: request, Cutoff: transaction.GetTime()}
+			requestedPassTable.Put(transaction, []byte(requestedPassKey), pass)
+			return pass.Cutoff, nil
+		})
 }
 
 // loadBacklog reports whether the latest background pass, of any leader, has ended before its work did.

@@ -36,7 +36,9 @@ const (
 
 // moveRow has a storage node copy the members of row to a packed volume, and then swaps their extents. It returns the
 // members that were copied, unless all of them have changed meanwhile, also with the error of another member.
-func (compactor *Compactor) moveRow(ctx context.Context, row packing.Row, openTarget int) ([]volumemeta.MovedMember, error) {
+func (compactor *Compactor) moveRow(
+	ctx context.Context, row packing.Row, openTarget int,
+) ([]volumemeta.MovedMember, error) {
 	sources, err := compactor.readSources(row)
 	if err != nil || len(sources) == 0 {
 		return nil, err
@@ -54,16 +56,20 @@ func (compactor *Compactor) moveRow(ctx context.Context, row packing.Row, openTa
 		return nil, errors.Join(err, sealErr)
 	case errors.Is(err, errkind.NoSpace):
 		// The chunks that did fit hold the space that the next attempt needs, until the audit that follows a seal.
-		return nil, errors.Join(err, compactor.sealVolumes(ctx, func([]packing.Volume) []shard.VolumeID { return []shard.VolumeID{volume.ID} }))
+		return nil, errors.Join(err, compactor.sealVolumes(ctx, func([]packing.Volume) []shard.VolumeID {
+			return []shard.VolumeID{volume.ID}
+		}))
 	case err != nil:
 		return nil, err
 	}
 	move := volumemeta.Move{VolumeCreatedAt: volume.CreatedAt, IsPartial: row.IsPartial}
 	var memberErr error
 	for index, outcome := range result.Members {
-		memberErr = cmp.Or(memberErr, compactor.handleReadOutcome(ctx, members[index], sources[members[index].Extent.Volume], outcome))
+		memberErr = cmp.Or(memberErr, compactor.handleReadOutcome(ctx, members[index],
+			sources[members[index].Extent.Volume], outcome))
 		if outcome.Extent != nil {
-			move.Members = append(move.Members, volumemeta.MovedMember{Member: members[index], NewExtent: *outcome.Extent})
+			move.Members = append(move.Members,
+				volumemeta.MovedMember{Member: members[index], NewExtent: *outcome.Extent})
 		}
 	}
 	if len(move.Members) == 0 {
@@ -118,9 +124,14 @@ func (compactor *Compactor) readSources(row packing.Row) (sourceVolumes, error) 
 }
 
 // prepareRequest locates the members of row, and omits those whose volume is not among sources.
-func (compactor *Compactor) prepareRequest(row packing.Row, sources sourceVolumes) (request pack.Request, members []volumemeta.Member) {
+func (compactor *Compactor) prepareRequest(
+	row packing.Row, sources sourceVolumes,
+) (request pack.Request, members []volumemeta.Member) {
 	clusterMap := compactor.Cluster.GetMap()
-	request = pack.Request{Code: clusterMap.Settings.Code, ChunkSize: clusterMap.Settings.ChunkSize, SpaceUse: selectSpaceUse(clusterMap, row)}
+	request = pack.Request{
+		Code: clusterMap.Settings.Code, ChunkSize: clusterMap.Settings.ChunkSize,
+		SpaceUse: selectSpaceUse(clusterMap, row),
+	}
 	request.Sources = map[shard.VolumeID][]storage.Location{}
 	for id, source := range sources {
 		request.Sources[id] = clusterMap.LocateSources(source)
@@ -138,7 +149,9 @@ func (compactor *Compactor) prepareRequest(row packing.Row, sources sourceVolume
 }
 
 // reserveTarget sets the targets and blocks of request. It avoids the nodes that have failed, if enough others remain.
-func (compactor *Compactor) reserveTarget(ctx context.Context, request *pack.Request, row packing.Row, sources sourceVolumes, openTarget int) (volumemeta.Volume, error) {
+func (compactor *Compactor) reserveTarget(
+	ctx context.Context, request *pack.Request, row packing.Row, sources sourceVolumes, openTarget int,
+) (volumemeta.Volume, error) {
 	index, err := pack.PlanRow(request.Members, request.Code.DataSlots, request.ChunkSize)
 	if err != nil {
 		return volumemeta.Volume{}, err
@@ -146,10 +159,14 @@ func (compactor *Compactor) reserveTarget(ctx context.Context, request *pack.Req
 	compactor.reservationMutex.Lock()
 	defer compactor.reservationMutex.Unlock()
 	allocation := allocator.Request{
-		ReservationRequest: volumeapi.ReservationRequest{BlockCount: index.Shape.ChunkBlocks, Avoided: compactor.listFailedNodes(), Kind: volumemeta.PackedVolume},
-		OpenTarget:         openTarget, Use: request.SpaceUse, SourceProfile: sources.combineProfiles(), MovingEpoch: compactor.Index.Moves.GetMovingEpoch(),
+		ReservationRequest: volumeapi.ReservationRequest{
+			BlockCount: index.Shape.ChunkBlocks, Avoided: compactor.listFailedNodes(), Kind: volumemeta.PackedVolume,
+		},
+		OpenTarget: openTarget, Use: request.SpaceUse, SourceProfile: sources.combineProfiles(),
+		MovingEpoch: compactor.Index.Moves.GetMovingEpoch(),
 	}
-	if len(allocation.Avoided) > 0 && !allocator.HasEnoughSpace(compactor.Cluster.GetMap(), request.SpaceUse, allocation.Avoided...) {
+	if len(allocation.Avoided) > 0 && !allocator.HasEnoughSpace(compactor.Cluster.GetMap(), request.SpaceUse,
+		allocation.Avoided...) {
 		allocation.Avoided = nil
 	}
 	reservation, use, err := compactor.allocateDestination(ctx, allocation, row, sources)
@@ -175,9 +192,11 @@ func (compactor *Compactor) buildRow(ctx context.Context, request pack.Request) 
 		delete(compactor.builderLoads, builder.ID)
 	}
 	if err == nil && len(result.Members) != len(request.Members) {
-		err = errkind.Invalid.Errorf("the result has %d members, expected %d", len(result.Members), len(request.Members))
+		err = errkind.Invalid.Errorf("the result has %d members, expected %d", len(result.Members),
+			len(request.Members))
 	}
-	if err == nil || errors.Is(err, errSourcesFreed) || errors.Is(err, shard.ErrSealed) || errors.Is(err, shard.ErrReused) {
+	if err == nil || errors.Is(err, errSourcesFreed) || errors.Is(err, shard.ErrSealed) ||
+		errors.Is(err, shard.ErrReused) {
 		return result, err
 	}
 	// A builder that cannot reach many targets is itself at fault.
@@ -194,9 +213,11 @@ func (compactor *Compactor) buildRow(ctx context.Context, request pack.Request) 
 // errSourcesFreed is no failure. The next pass moves the members that are left.
 var errSourcesFreed = errors.New("half of the members of a move have been freed")
 
-// callBuilder cancels the move once half of its members have been freed. The builder cannot tell those from damaged ones, and
-// tries to decode each.
-func (compactor *Compactor) callBuilder(ctx context.Context, builder cluster.Node, request pack.Request) (pack.Result, error) {
+// callBuilder cancels the move once half of its members have been freed. The builder cannot tell those from damaged
+// ones, and tries to decode each.
+func (compactor *Compactor) callBuilder(
+	ctx context.Context, builder cluster.Node, request pack.Request,
+) (pack.Result, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer clock.StartRepeating(ctx, sourceCheckInterval, func(context.Context) bool {
@@ -228,9 +249,12 @@ func countFreedMembers(reader tablet.Reader, members []pack.Member) (freedCount 
 	return freedCount, nil
 }
 
-// acquireBuilder counts a move on the node that it returns. It avoids unreachable nodes, because failedNodes may expire between passes.
+// acquireBuilder counts a move on the node that it returns. It avoids unreachable nodes, because failedNodes may expire
+// between passes.
 func (compactor *Compactor) acquireBuilder() (cluster.Node, error) {
-	clusterMap, failed := compactor.Cluster.GetMap(), append(compactor.listFailedNodes(), compactor.Cluster.RPC.Health.ListPeers(health.Unreachable, health.Refusing)...)
+	clusterMap := compactor.Cluster.GetMap()
+	failed := append(compactor.listFailedNodes(),
+		compactor.Cluster.RPC.Health.ListPeers(health.Unreachable, health.Refusing)...)
 	nodes := clusterMap.ListServingStorage()
 	if len(nodes) == 0 {
 		return cluster.Node{}, errkind.Unavailable.Errorf("no storage node is up and in service")
@@ -238,7 +262,8 @@ func (compactor *Compactor) acquireBuilder() (cluster.Node, error) {
 	compactor.stateMutex.Lock()
 	defer compactor.stateMutex.Unlock()
 	tabletIndex, tabletCount := int(compactor.Leader.GetID())-1, clusterMap.Settings.TabletCount
-	index := packing.SelectBuilder(nodes, compactor.builderLoads, tabletIndex, tabletCount, compactor.startedCount, failed...)
+	index := packing.SelectBuilder(nodes, compactor.builderLoads, tabletIndex, tabletCount, compactor.startedCount,
+		failed...)
 	builder := clusterMap.Nodes[nodes[index]]
 	compactor.builderLoads[builder.ID]++
 	compactor.startedCount++
@@ -248,11 +273,15 @@ func (compactor *Compactor) acquireBuilder() (cluster.Node, error) {
 // errSourceShardsChanged is no failure. The next pass reads the current shards.
 var errSourceShardsChanged = errors.New("the shards of a source volume have changed during a move")
 
-// handleReadOutcome reports the damage that the builder has met. It returns the failure of a member that is still live, or
-// errSourceShardsChanged if its volume no longer has the shards of source, because the builder takes a deleted file for a corrupt one.
-func (compactor *Compactor) handleReadOutcome(ctx context.Context, member volumemeta.Member, source *volumemeta.Volume, outcome pack.MemberResult) error {
+// handleReadOutcome reports the damage that the builder has met. It returns the failure of a member that is still live,
+// or errSourceShardsChanged if its volume no longer has the shards of source, because the builder takes a deleted file
+// for a corrupt one.
+func (compactor *Compactor) handleReadOutcome(
+	ctx context.Context, member volumemeta.Member, source *volumemeta.Volume, outcome pack.MemberResult,
+) error {
 	for _, corrupt := range outcome.CorruptSources {
-		if _, err := compactor.Verifier.ReportDamage(ctx, volumeapi.DamageReport{Extent: member.Extent, ShardNumber: corrupt.Number}); err != nil {
+		if _, err := compactor.Verifier.ReportDamage(ctx,
+			volumeapi.DamageReport{Extent: member.Extent, ShardNumber: corrupt.Number}); err != nil {
 			return err
 		}
 	}
@@ -295,12 +324,13 @@ func (compactor *Compactor) commitMove(ctx context.Context, move volumemeta.Move
 		}
 	}
 	defer compactor.Collector.BeginMoveCommit()()
-	result, err := tablet.Update(ctx, compactor.Leader, tablet.RequestID{}, "", func(transaction *tablet.Transaction) (volumemeta.MoveResult, error) {
-		result, err := volumemeta.CommitMove(transaction, move)
-		packedBytes := min(unpackedBytes, result.MovedBytes)
-		fencing.RecordMovedRows(transaction, packedBytes, result.MovedBytes-packedBytes)
-		return result, err
-	})
+	result, err := tablet.Update(ctx, compactor.Leader, tablet.RequestID{}, "",
+		func(transaction *tablet.Transaction) (volumemeta.MoveResult, error) {
+			result, err := volumemeta.CommitMove(transaction, move)
+			packedBytes := min(unpackedBytes, result.MovedBytes)
+			fencing.RecordMovedRows(transaction, packedBytes, result.MovedBytes-packedBytes)
+			return result, err
+		})
 	// No step is due before the old copies are freed, so the scheduler need not wake up.
 	compactor.Index.MarkChanged(result.Volumes...)
 	return result, err

@@ -12,8 +12,8 @@ import (
 	"restripe/internal/shard"
 )
 
-// oldCopyDivisor bounds the logical bytes of all old copies by this share of the free space. With their parity, the moves
-// that await a release thus take at most a fifth of the space that would be free without them.
+// oldCopyDivisor bounds the logical bytes of all old copies by this share of the free space. With their parity, the
+// moves that await a release thus take at most a fifth of the space that would be free without them.
 const oldCopyDivisor = 8
 
 // errAwaitsOldCopies ends a pass that has used up its allowance. It is no failure.
@@ -30,7 +30,8 @@ func getFreeShare(clusterMap *cluster.Map, use shard.SpaceUse, share float64) fl
 	})
 }
 
-// lacksConversionSpace reports whether the conversions that volumes await add more bytes than their tablet's share of the space.
+// lacksConversionSpace reports whether the conversions that volumes await add more bytes than their tablet's share of
+// the space.
 func lacksConversionSpace(clusterMap *cluster.Map, volumes []packing.Volume, share float64) bool {
 	var growthBytes float64
 	for index := range volumes {
@@ -40,8 +41,8 @@ func lacksConversionSpace(clusterMap *cluster.Map, volumes []packing.Volume, sha
 	return growthBytes > getFreeShare(clusterMap, shard.GrowthUse, share)
 }
 
-// getCopyAllowance returns the logical bytes of old copies from which a tablet starts no further move. It is positive, so
-// a full cluster moves one row per tablet at a time.
+// getCopyAllowance returns the logical bytes of old copies from which a tablet starts no further move. It is positive,
+// so a full cluster moves one row per tablet at a time.
 func getCopyAllowance(clusterMap *cluster.Map, share float64) int64 {
 	return max(1, int64(getFreeShare(clusterMap, shard.ReplacementUse, share))/oldCopyDivisor)
 }
@@ -74,9 +75,12 @@ func (sources sourceVolumes) isCopyLarger(row packing.Row, profile erasure.Profi
 	return growthBytes > 0
 }
 
-// allocateDestination returns the destination of row, and the limit of its writes. A copy that is larger than its sources has
-// the limit of a split. Without that space, or if the pending conversions do not fit, it keeps their profile, and the policy converts it like them.
-func (compactor *Compactor) allocateDestination(ctx context.Context, request allocator.Request, row packing.Row, sources sourceVolumes) (volumeapi.Reservation, shard.SpaceUse, error) {
+// allocateDestination returns the destination of row, and the limit of its writes. A copy that is larger than its
+// sources has the limit of a split. Without that space, or if the pending conversions do not fit, it keeps their
+// profile, and the policy converts it like them.
+func (compactor *Compactor) allocateDestination(
+	ctx context.Context, request allocator.Request, row packing.Row, sources sourceVolumes,
+) (volumeapi.Reservation, shard.SpaceUse, error) {
 	reservation, err := compactor.Allocator.AllocateBlocks(ctx, request)
 	if err != nil || request.Use == shard.GrowthUse || !sources.isCopyLarger(row, reservation.Volume.Profile) {
 		return reservation, request.Use, err
@@ -86,7 +90,8 @@ func (compactor *Compactor) allocateDestination(ctx context.Context, request all
 	if !row.KeepsProfile && growth.CanUseVolume(clusterMap, &reservation.Volume) {
 		return reservation, growth.Use, nil
 	}
-	if (row.KeepsProfile || !allocator.HasEnoughSpace(clusterMap, growth.Use)) && allocator.HasEnoughSpace(clusterMap, request.Use) {
+	if (row.KeepsProfile || !allocator.HasEnoughSpace(clusterMap, growth.Use)) &&
+		allocator.HasEnoughSpace(clusterMap, request.Use) {
 		request.Profile = request.SourceProfile
 		reservation, err = compactor.Allocator.AllocateBlocks(ctx, request)
 		if err == nil && reservation.Volume.Profile == request.Profile {

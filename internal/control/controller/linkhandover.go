@@ -29,7 +29,8 @@ const (
 	maxPreferredRelayCount = 3
 )
 
-// relayedPrefix selects the calls of a leader to storage nodes. Each carries its own lineage, so a relay adds no authority.
+// relayedPrefix selects the calls of a leader to storage nodes. Each carries its own lineage, so a relay adds no
+// authority.
 const relayedPrefix rpc.RelayedPrefix = "storage."
 
 // checkLinksMethod succeeds if the metadata server reaches all of the nodes.
@@ -37,7 +38,8 @@ const checkLinksMethod rpc.Method[[]topology.NodeID, metadata.Empty] = "controll
 
 func (service *Service) checkLinks(ctx context.Context, ids []topology.NodeID) (metadata.Empty, error) {
 	for _, id := range ids {
-		if node, isListed := service.cluster.GetMap().Nodes[id]; !isListed || !service.cluster.RPC.CanExchangeLargePackets(ctx, node.GetPeer()) {
+		node, isListed := service.cluster.GetMap().Nodes[id]
+		if !isListed || !service.cluster.RPC.CanExchangeLargePackets(ctx, node.GetPeer()) {
 			return metadata.Empty{}, errkind.Unavailable.Errorf("node %s is unreachable", id)
 		}
 	}
@@ -54,19 +56,22 @@ type linkWatcher struct {
 	cancelSteps  func(isSelected func(volumemeta.Shard) bool)
 }
 
-// watchLinks gives a tablet with work a relay for each storage node that is up, and that this leader has not reached in two
-// consecutive checks. The root cannot always exclude an end of such a link.
+// watchLinks gives a tablet with work a relay for each storage node that is up, and that this leader has not reached in
+// two consecutive checks. The root cannot always exclude an end of such a link.
 //
-// Reads of blocks are not relayed, so a leader whose work still fails after handoverDelay hands over to a voter that reaches those nodes.
-// That voter may have broken links of its own, so a handover alone could repeat without end.
+// Reads of blocks are not relayed, so a leader whose work still fails after handoverDelay hands over to a voter that
+// reaches those nodes. That voter may have broken links of its own, so a handover alone could repeat without end.
 func (watcher *linkWatcher) watchLinks(ctx context.Context, relays *rpc.RelayTable) {
 	var previous []topology.NodeID
 	connectedAt := time.Now()
 	for clock.Sleep(ctx, linkCheckInterval) == nil {
-		current := slices.DeleteFunc(watcher.cluster.RPC.Health.ListPeers(health.Unreachable, health.Refusing), func(id topology.NodeID) bool {
-			return !watcher.cluster.GetMap().Nodes[id].IsUpStorage()
+		current := slices.DeleteFunc(watcher.cluster.RPC.Health.ListPeers(health.Unreachable, health.Refusing),
+			func(id topology.NodeID) bool {
+				return !watcher.cluster.GetMap().Nodes[id].IsUpStorage()
+			})
+		unreachable := slices.DeleteFunc(previous, func(id topology.NodeID) bool {
+			return !slices.Contains(current, id)
 		})
-		unreachable := slices.DeleteFunc(previous, func(id topology.NodeID) bool { return !slices.Contains(current, id) })
 		previous = current
 		if len(unreachable) == 0 {
 			relays.SwapRelays(nil)
@@ -78,14 +83,15 @@ func (watcher *linkWatcher) watchLinks(ctx context.Context, relays *rpc.RelayTab
 			continue
 		}
 		watcher.updateRelays(ctx, relays, unreachable)
-		if successor, isFound := watcher.findLinkSuccessor(ctx, unreachable, hasFailures, time.Since(connectedAt)); isFound {
+		successor, isFound := watcher.findLinkSuccessor(ctx, unreachable, hasFailures, time.Since(connectedAt))
+		if isFound {
 			watcher.leader.RunHandover(ctx, successor, tablet.CauseBrokenLink)
 		}
 	}
 }
 
-// findLinkSuccessor returns the voter to hand over to, if any. Before handoverDelay only one that reaches all storage nodes
-// qualifies, because another could hand over in turn before its relays have had an effect.
+// findLinkSuccessor returns the voter to hand over to, if any. Before handoverDelay only one that reaches all storage
+// nodes qualifies, because another could hand over in turn before its relays have had an effect.
 func (watcher *linkWatcher) findLinkSuccessor(
 	ctx context.Context, unreachable []topology.NodeID, hasFailures bool, brokenDuration time.Duration,
 ) (successor topology.Peer, isFound bool) {
@@ -110,7 +116,9 @@ func (watcher *linkWatcher) findLinkSuccessor(
 // canRelay accepts an excluded voter, because the root may have excluded all voters.
 func canRelay(voter cluster.Node) bool { return voter.State == cluster.NodeUp || voter.IsExcluded() }
 
-func (watcher *linkWatcher) findVoterWithLinks(ctx context.Context, isEligible func(cluster.Node) bool, ids ...topology.NodeID) (voter topology.Peer, isFound bool) {
+func (watcher *linkWatcher) findVoterWithLinks(
+	ctx context.Context, isEligible func(cluster.Node) bool, ids ...topology.NodeID,
+) (voter topology.Peer, isFound bool) {
 	return findVoter(ctx, watcher.leader, linkCheckTimeout, func(ctx context.Context, voter topology.Peer) error {
 		if !isEligible(watcher.cluster.GetMap().Nodes[voter.ID]) {
 			return errkind.Unavailable.Errorf("voter %s is out of service", voter.ID)
@@ -126,7 +134,8 @@ func (watcher *linkWatcher) updateRelays(ctx context.Context, table *rpc.RelayTa
 	var mutex sync.Mutex
 	var searches sync.WaitGroup
 	for _, id := range unreachable {
-		// This keeps the node's prober running during a long relayed call. The node would otherwise count as healthy again.
+		// This keeps the node's prober running during a long relayed call. The node would otherwise count as healthy
+		// again.
 		watcher.cluster.RPC.Health.GetState(watcher.cluster.GetMap().Nodes[id].GetPeer())
 		searches.Go(func() {
 			if relay, isFound := watcher.findVoterWithLinks(ctx, canRelay, id); isFound {
@@ -138,6 +147,8 @@ func (watcher *linkWatcher) updateRelays(ctx context.Context, table *rpc.RelayTa
 	}
 	searches.Wait()
 	previous := table.SwapRelays(relays)
-	hasNewRelay := func(entry volumemeta.Shard) bool { return relays[entry.Node].ID != 0 && previous[entry.Node].ID == 0 }
+	hasNewRelay := func(entry volumemeta.Shard) bool {
+		return relays[entry.Node].ID != 0 && previous[entry.Node].ID == 0
+	}
 	watcher.cancelSteps(hasNewRelay)
 }

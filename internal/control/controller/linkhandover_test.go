@@ -23,19 +23,22 @@ import (
 // The storage nodes of startVotersWithBrokenLinks have the IDs from firstLinkedNode to lastLinkedNode.
 const firstLinkedNode, lastLinkedNode topology.NodeID = 11, 22
 
-// startVotersWithBrokenLinks returns the link watcher of the leader of 3 voters. The first element of each array is the leader's.
-// Each voter has a stub root, whose map has another node's address for the storage nodes of its brokenLinks.
+// startVotersWithBrokenLinks returns the link watcher of the leader of 3 voters. The first element of each array is the
+// leader's. Each voter has a stub root, whose map has another node's address for the storage nodes of its brokenLinks.
 func startVotersWithBrokenLinks(t *testing.T, isExcluded [3]bool, brokenLinks [3][]topology.NodeID) *linkWatcher {
 	credentials := rpctest.NewCredentials(t)
 	var voters []*voterWithRoot
 	var peers []topology.Peer
 	roots := map[*voterWithRoot]*controltest.StubRoot{}
 	for id := topology.NodeID(1); id <= 3; id++ {
-		endpoint, rootEndpoint := rpctest.StartEndpoint(t, credentials, topology.Peer{ID: id}), rpctest.StartEndpoint(t, credentials, topology.Peer{ID: 100 + id})
-		voter := &voterWithRoot{service: NewService(id, mapclient.New(endpoint.Client, []string{rootEndpoint.Peer.Address}))}
+		endpoint := rpctest.StartEndpoint(t, credentials, topology.Peer{ID: id})
+		rootEndpoint := rpctest.StartEndpoint(t, credentials, topology.Peer{ID: 100 + id})
+		voter := &voterWithRoot{service: NewService(id,
+			mapclient.New(endpoint.Client, []string{rootEndpoint.Peer.Address}))}
 		voter.host, roots[voter] = openTestHost(t, endpoint, nil), &controltest.StubRoot{}
 		mapclient.GetDelta.Handle(openTestHost(t, rootEndpoint, nil), roots[voter].GetDelta)
-		require.NoError(t, tablet.Bootstrap(t.Context(), endpoint.Client, metadata.RootTablet, []topology.Peer{rootEndpoint.Peer}))
+		require.NoError(t, tablet.Bootstrap(t.Context(), endpoint.Client, metadata.RootTablet,
+			[]topology.Peer{rootEndpoint.Peer}))
 		voter.service.HandleRootChecks(endpoint.Server)
 		voters, peers = append(voters, voter), append(peers, endpoint.Peer)
 	}
@@ -65,10 +68,13 @@ func startVotersWithBrokenLinks(t *testing.T, isExcluded [3]bool, brokenLinks [3
 			if slices.Contains(brokenLinks[index], id) {
 				address = peers[0].Address
 			}
-			nodes = append(nodes, cluster.Node{NodeInfo: cluster.NodeInfo{ID: id, Address: address, Roles: []config.Role{config.RoleStorage}}, State: cluster.NodeUp})
+			nodes = append(nodes, cluster.Node{NodeInfo: cluster.NodeInfo{ID: id, Address: address,
+				Roles: []config.Role{config.RoleStorage}}, State: cluster.NodeUp})
 		}
 		roots[voter].Delta.Store(&cluster.Delta{
-			Version: 1, Nodes: nodes, Config: &cluster.Config{FormatVersion: cluster.FormatVersion, Settings: metadata.NewDefaultSettings()},
+			Version: 1, Nodes: nodes, Config: &cluster.Config{
+				FormatVersion: cluster.FormatVersion, Settings: metadata.NewDefaultSettings(),
+			},
 		})
 		_, err := voter.service.cluster.SyncMap(t.Context())
 		require.NoError(t, err)
@@ -91,7 +97,8 @@ func TestHandoverForBrokenLinksSelectsAVoterThatKeepsTheTablet(t *testing.T) {
 		t.Skip("slow")
 	}
 	t.Parallel()
-	oneEach, fourEach := [3][]topology.NodeID{{11}, {12}, {13}}, [3][]topology.NodeID{{11, 12, 13, 14}, {15, 16, 17, 18}, {19, 20, 21, 22}}
+	oneEach := [3][]topology.NodeID{{11}, {12}, {13}}
+	fourEach := [3][]topology.NodeID{{11, 12, 13, 14}, {15, 16, 17, 18}, {19, 20, 21, 22}}
 	for name, test := range map[string]struct {
 		isExcluded      [3]bool
 		brokenLinks     [3][]topology.NodeID

@@ -15,9 +15,9 @@ import (
 // clientMethodPrefix starts the names of the tablet methods that serve S3 requests.
 const clientMethodPrefix = "metadata."
 
-// CheckLeader implements tablet.HostOptions.CheckLeader. It refuses the calls to an object tablet that lacks the membership which
-// the root has recorded, because that tablet also lacks the writes since. The methods of a backup stay allowed.
-// It also tells the budget of the calls of clients.
+// CheckLeader implements tablet.HostOptions.CheckLeader. It refuses the calls to an object tablet that lacks the
+// membership which the root has recorded, because that tablet also lacks the writes since. The methods of a backup stay
+// allowed. It also tells the budget of the calls of clients.
 func (service *Service) CheckLeader(ctx context.Context, leader *tablet.Leader, method string) error {
 	if strings.HasPrefix(method, clientMethodPrefix) {
 		service.budget.RecordClientCall()
@@ -29,7 +29,9 @@ func (service *Service) CheckLeader(ctx context.Context, leader *tablet.Leader, 
 		return nil
 	}
 	// If a successor has committed the recorded membership, this read fails, and the call moves to that successor.
-	appliedIndex, err := tablet.View(ctx, leader, func(tablet.Reader) (uint64, error) { return leader.GetMembership().Index, nil })
+	appliedIndex, err := tablet.View(ctx, leader, func(tablet.Reader) (uint64, error) {
+		return leader.GetMembership().Index, nil
+	})
 	if err != nil || appliedIndex >= recordedIndex {
 		return err
 	}

@@ -12,8 +12,9 @@ import (
 	"restripe/internal/tablet"
 )
 
-// A leader needs the root to start, and for each repair and deletion. If it alone cannot reach the root, another voter has to lead.
-// If no voter can, it stays: a leader that has started accepts writes without the root, and its successor would not.
+// A leader needs the root to start, and for each repair and deletion. If it alone cannot reach the root, another voter
+// has to lead. If no voter can, it stays: a leader that has started accepts writes without the root, and its successor
+// would not.
 
 const (
 	rootCheckInterval = 2 * time.Second
@@ -59,14 +60,17 @@ func (service *Service) handOverWithoutRoot(ctx context.Context, leader *tablet.
 }
 
 // findVoterWithRoot returns the current voter that answers checkRootMethod first.
-func (service *Service) findVoterWithRoot(ctx context.Context, leader *tablet.Leader) (voter topology.Peer, isFound bool) {
+func (service *Service) findVoterWithRoot(
+	ctx context.Context, leader *tablet.Leader,
+) (voter topology.Peer, isFound bool) {
 	return findVoter(ctx, leader, rootCheckTimeout, func(ctx context.Context, voter topology.Peer) error {
 		_, err := checkRootMethod.Call(ctx, service.cluster.RPC, voter, metadata.Empty{})
 		return err
 	})
 }
 
-// findVoter returns the other current voter that passes check first. It does not use the map, which may be obsolete or missing.
+// findVoter returns the other current voter that passes check first. It does not use the map, which may be obsolete or
+// missing.
 func findVoter(
 	ctx context.Context, leader *tablet.Leader, timeout time.Duration, check func(context.Context, topology.Peer) error,
 ) (voter topology.Peer, isFound bool) {

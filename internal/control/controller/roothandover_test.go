@@ -31,9 +31,12 @@ type voterWithRoot struct {
 	hasRoot atomic.Bool
 }
 
-func openTestHost(t *testing.T, endpoint *rpctest.Endpoint, onLeadership func(context.Context, *tablet.Leader)) *tablet.Host {
+func openTestHost(
+	t *testing.T, endpoint *rpctest.Endpoint, onLeadership func(context.Context, *tablet.Leader),
+) *tablet.Host {
 	host, err := tablet.OpenHost(tablet.HostOptions{
-		Directory: "metadata", FileSystem: vfs.NewMem(), Self: endpoint.Peer, Server: endpoint.Server, Client: endpoint.Client, OnLeadership: onLeadership,
+		Directory: "metadata", FileSystem: vfs.NewMem(), Self: endpoint.Peer, Server: endpoint.Server,
+		Client: endpoint.Client, OnLeadership: onLeadership,
 	})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, host.Close()) })
@@ -46,17 +49,22 @@ func startVotersWithoutRoot(t *testing.T, voterCount int) (voters []*voterWithRo
 	credentials, root := rpctest.NewCredentials(t), &controltest.StubRoot{}
 	root.Head.Store(&storage.Lineage{})
 	for id := topology.NodeID(1); int(id) <= voterCount; id++ {
-		endpoint, rootEndpoint := rpctest.StartEndpoint(t, credentials, topology.Peer{ID: id}), rpctest.StartEndpoint(t, credentials, topology.Peer{ID: 100 + id})
-		voter := &voterWithRoot{service: NewService(id, mapclient.New(endpoint.Client, []string{rootEndpoint.Peer.Address}))}
+		endpoint := rpctest.StartEndpoint(t, credentials, topology.Peer{ID: id})
+		rootEndpoint := rpctest.StartEndpoint(t, credentials, topology.Peer{ID: 100 + id})
+		voter := &voterWithRoot{service: NewService(id,
+			mapclient.New(endpoint.Client, []string{rootEndpoint.Peer.Address}))}
 		rootHost := openTestHost(t, rootEndpoint, nil)
 		fencing.ConfirmLineages.Handle(rootHost, root.ConfirmLineages)
-		mapclient.GetDelta.Handle(rootHost, func(context.Context, *tablet.Leader, tablet.RequestID, uint64) (cluster.Delta, error) {
+		mapclient.GetDelta.Handle(rootHost, func(context.Context, *tablet.Leader, tablet.RequestID,
+			uint64) (cluster.Delta, error) {
 			if !voter.hasRoot.Load() {
 				return cluster.Delta{}, errkind.Unavailable.Errorf("tablet 0 has no leader")
 			}
-			return cluster.Delta{Version: 1, Config: &cluster.Config{FormatVersion: cluster.FormatVersion, Settings: metadata.NewDefaultSettings()}}, nil
+			return cluster.Delta{Version: 1, Config: &cluster.Config{FormatVersion: cluster.FormatVersion,
+				Settings: metadata.NewDefaultSettings()}}, nil
 		})
-		require.NoError(t, tablet.Bootstrap(t.Context(), endpoint.Client, metadata.RootTablet, []topology.Peer{rootEndpoint.Peer}))
+		require.NoError(t, tablet.Bootstrap(t.Context(), endpoint.Client, metadata.RootTablet,
+			[]topology.Peer{rootEndpoint.Peer}))
 		voter.host = openTestHost(t, endpoint, voter.service.RunLeader)
 		voter.service.HandleRootChecks(endpoint.Server)
 		voters, peers = append(voters, voter), append(peers, endpoint.Peer)
@@ -66,7 +74,9 @@ func startVotersWithoutRoot(t *testing.T, voterCount int) (voters []*voterWithRo
 }
 
 // waitForLeadingVoter returns the voter that leads, once its leader satisfies isExpected.
-func waitForLeadingVoter(t *testing.T, voters []*voterWithRoot, isExpected func(*voterWithRoot, *tablet.Leader) bool) (leading *voterWithRoot) {
+func waitForLeadingVoter(
+	t *testing.T, voters []*voterWithRoot, isExpected func(*voterWithRoot, *tablet.Leader) bool,
+) (leading *voterWithRoot) {
 	require.Eventually(t, func() bool {
 		for _, leading = range voters {
 			if leader := leading.host.GetLeader(1); leader != nil && isExpected(leading, leader) {

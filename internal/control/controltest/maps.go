@@ -28,11 +28,15 @@ const (
 // NewVolumes returns sealed 12+3 volumes, each in 15 random racks. Node N is in rack N%RackCount.
 // One volume in CohortCount+1 spans cohorts.
 func NewVolumes(nodeCount, volumeCount int) ([]volumemeta.VolumeState, planner.Environment) {
-	code, profile := erasure.Code{DataSlots: 12, ParitySlots: 3, Basis: erasure.Nested}, erasure.Profile{DataCount: 12, ParityCount: 3}
-	delta := cluster.Delta{Version: 1, Config: &cluster.Config{Settings: metadata.Settings{Code: code, DefaultProfile: profile, ScrubInterval: 1000 * time.Hour}}}
+	code := erasure.Code{DataSlots: 12, ParitySlots: 3, Basis: erasure.Nested}
+	profile := erasure.Profile{DataCount: 12, ParityCount: 3}
+	delta := cluster.Delta{Version: 1, Config: &cluster.Config{Settings: metadata.Settings{
+		Code: code, DefaultProfile: profile, ScrubInterval: 1000 * time.Hour,
+	}}}
 	for id := 1; id <= nodeCount; id++ {
 		delta.Nodes = append(delta.Nodes, cluster.Node{State: cluster.NodeUp, Epoch: 1, NodeInfo: cluster.NodeInfo{
-			ID: topology.NodeID(id), Name: fmt.Sprint(id), Rack: fmt.Sprint(id % RackCount), Cohort: fmt.Sprint((id - 1) / RackCount % CohortCount),
+			ID: topology.NodeID(id), Name: fmt.Sprint(id), Rack: fmt.Sprint(id % RackCount),
+			Cohort:    fmt.Sprint((id - 1) / RackCount % CohortCount),
 			Roles:     []config.Role{config.RoleStorage},
 			FreeBytes: 1 << 40, RepairFreeBytes: 1 << 40,
 		}})
@@ -40,8 +44,12 @@ func NewVolumes(nodeCount, volumeCount int) ([]volumemeta.VolumeState, planner.E
 	var states []volumemeta.VolumeState
 	random, now := rand.New(rand.NewPCG(1, 1)), time.Now()
 	for id := range shard.VolumeID(volumeCount) {
-		state := volumemeta.VolumeState{Usage: volumemeta.Usage{LogicalBytes: 12 << 20, BlocksByUsedSlots: map[int]int64{12: 256}}}
-		state.Volume = volumemeta.Volume{ID: id, Code: code, Profile: profile, IsSealed: true, Verified: volumemeta.ScrubMark{Time: now}}
+		state := volumemeta.VolumeState{Usage: volumemeta.Usage{
+			LogicalBytes: 12 << 20, BlocksByUsedSlots: map[int]int64{12: 256},
+		}}
+		state.Volume = volumemeta.Volume{
+			ID: id, Code: code, Profile: profile, IsSealed: true, Verified: volumemeta.ScrubMark{Time: now},
+		}
 		racks := random.Perm(RackCount)
 		for slot, role := range code.ListRoles(profile) {
 			position := CohortCount * random.IntN(nodeCount/RackCount/CohortCount)
@@ -51,7 +59,8 @@ func NewVolumes(nodeCount, volumeCount int) ([]volumemeta.VolumeState, planner.E
 				position += random.IntN(CohortCount)
 			}
 			node := topology.NodeID(1 + racks[slot] + RackCount*position)
-			state.Shards = append(state.Shards, volumemeta.Shard{Number: state.ShardCount, Role: role, Node: node, AuditedEpoch: 1, IsTrimmed: true})
+			state.Shards = append(state.Shards,
+				volumemeta.Shard{Number: state.ShardCount, Role: role, Node: node, AuditedEpoch: 1, IsTrimmed: true})
 			state.ShardCount++
 		}
 		states = append(states, state)
@@ -61,7 +70,11 @@ func NewVolumes(nodeCount, volumeCount int) ([]volumemeta.VolumeState, planner.E
 
 // NewRackEnvironment returns environment with the nodes of rack in state.
 func NewRackEnvironment(environment planner.Environment, rack string, state cluster.NodeState) planner.Environment {
-	delta := cluster.Delta{Version: environment.Map.Version + 1, Nodes: environment.Map.ListNodes(func(node cluster.Node) bool { return node.Rack == rack })}
+	delta := cluster.Delta{
+		Version: environment.Map.Version + 1, Nodes: environment.Map.ListNodes(func(node cluster.Node) bool {
+			return node.Rack == rack
+		}),
+	}
 	for index := range delta.Nodes {
 		delta.Nodes[index].State = state
 	}
@@ -83,7 +96,8 @@ func NewRackMap(dataCount int, rackSizes ...int) *cluster.Map {
 		for range size {
 			id := len(delta.Nodes) + 1
 			delta.Nodes = append(delta.Nodes, cluster.Node{State: cluster.NodeUp, Epoch: 1, NodeInfo: cluster.NodeInfo{
-				ID: topology.NodeID(id), Name: fmt.Sprint(id), Rack: fmt.Sprint("r", rack), Roles: []config.Role{config.RoleStorage},
+				ID: topology.NodeID(id), Name: fmt.Sprint(id), Rack: fmt.Sprint("r", rack),
+				Roles:         []config.Role{config.RoleStorage},
 				CapacityBytes: 1 << 40, FreeBytes: 1 << 40, RepairFreeBytes: 1 << 40,
 			}})
 		}
@@ -112,14 +126,17 @@ func NewCappedSplit(t *testing.T) (volumemeta.VolumeState, planner.Environment) 
 	state := states[0]
 	state.IsSealed = false
 	environment.Map.Settings.ConversionCap, environment.Map.Settings.RepairCap = 0.1, 0.3
-	config, err := reconfig.PlanWave(environment.Map, cluster.WaveRequest{Profile: erasure.Profile{DataCount: 6, ParityCount: 3}, Cohorts: []string{"0"}}, environment.Now)
+	config, err := reconfig.PlanWave(environment.Map, cluster.WaveRequest{Profile: erasure.Profile{DataCount: 6,
+		ParityCount: 3}, Cohorts: []string{"0"}}, environment.Now)
 	require.NoError(t, err)
 	environment.Map.Config = config
 	return state, environment
 }
 
 // RunStepsUntil applies the volume's steps, and returns them up to the first one of lastAction.
-func RunStepsUntil(t *testing.T, state volumemeta.VolumeState, environment planner.Environment, lastAction planner.Action) (steps []planner.Step) {
+func RunStepsUntil(
+	t *testing.T, state volumemeta.VolumeState, environment planner.Environment, lastAction planner.Action,
+) (steps []planner.Step) {
 	for {
 		step := planner.Decide(state, environment)
 		steps = append(steps, step)

@@ -37,13 +37,16 @@ func (root *StubRoot) GetDelta(context.Context, *tablet.Leader, tablet.RequestID
 }
 
 // ConfirmLineages serves fencing.ConfirmLineages.
-func (root *StubRoot) ConfirmLineages(context.Context, *tablet.Leader, tablet.RequestID, []fencing.LineageClaim) (fencing.LineageConfirmation, error) {
+func (root *StubRoot) ConfirmLineages(
+	context.Context, *tablet.Leader, tablet.RequestID, []fencing.LineageClaim,
+) (fencing.LineageConfirmation, error) {
 	root.CallCount.Add(1)
 	head := root.Head.Load()
 	if head == nil {
 		return fencing.LineageConfirmation{}, errkind.Unavailable.Errorf("the root has no quorum")
 	}
-	return fencing.LineageConfirmation{Heads: map[tablet.ID]storage.Lineage{1: *head}, HasLostMoves: root.HasLostMoves.Load()}, nil
+	return fencing.LineageConfirmation{Heads: map[tablet.ID]storage.Lineage{1: *head},
+		HasLostMoves: root.HasLostMoves.Load()}, nil
 }
 
 // Term is what the components of one term of leadership share.
@@ -66,13 +69,15 @@ type StubRoot struct {
 func StartConfirmedTerm(t *testing.T, root *StubRoot) (*Term, *rpctest.Endpoint) {
 	endpoint := rpctest.StartEndpoint(t, rpctest.NewCredentials(t), topology.Peer{ID: 2})
 	host, err := tablet.OpenHost(tablet.HostOptions{
-		Directory: "metadata", FileSystem: vfs.NewMem(), Self: endpoint.Peer, Server: endpoint.Server, Client: endpoint.Client,
+		Directory: "metadata", FileSystem: vfs.NewMem(), Self: endpoint.Peer, Server: endpoint.Server,
+		Client: endpoint.Client,
 	})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, host.Close()) })
 	fencing.ConfirmLineages.Handle(host, root.ConfirmLineages)
 	mapclient.GetDelta.Handle(host, root.GetDelta)
-	require.NoError(t, tablet.Bootstrap(t.Context(), endpoint.Client, metadata.RootTablet, []topology.Peer{endpoint.Peer}))
+	require.NoError(t, tablet.Bootstrap(t.Context(), endpoint.Client, metadata.RootTablet,
+		[]topology.Peer{endpoint.Peer}))
 	client := mapclient.New(endpoint.Client, []string{endpoint.Peer.Address})
 	c := &Term{Leader: tablettest.StartLeader(t), Cluster: client, Storage: shardclient.New(client.RPC)}
 	c.Lineage = fencing.NewConfirmer(client).NewKeeper(c.Leader)

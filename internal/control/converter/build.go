@@ -31,8 +31,8 @@ import (
 const (
 	// decisionInterval is how often a build is decided again without a new map. That needs no call.
 	decisionInterval = time.Second
-	// recordInterval is how often a build reads its record again, and commits its progress. The builders keep the progress
-	// too, so only the loss of both a builder and the leader repeats work.
+	// recordInterval is how often a build reads its record again, and commits its progress. The builders keep the
+	// progress too, so only the loss of both a builder and the leader repeats work.
 	recordInterval = 5 * time.Second
 	// The builds of a cluster commit their progress at most maxProgressCommitRate times a second in all, but each at
 	// least once in maxProgressInterval. 2,400 builds otherwise made four times as many commits as the clients.
@@ -58,8 +58,8 @@ type volumeBuild struct {
 	// layout is read by the driver's calls. builders is derived from it.
 	layout   atomic.Pointer[storage.BuildLayout]
 	builders []topology.NodeID
-	// hasBrokenLinks means that none of the cheapest builders could reach its sources and targets in the step that has just failed. Any node
-	// then builds, and decodes around the sources that it cannot reach.
+	// hasBrokenLinks means that none of the cheapest builders could reach its sources and targets in the step that has
+	// just failed. Any node then builds, and decodes around the sources that it cannot reach.
 	hasBrokenLinks bool
 	// replacement is nil unless the step ends with this record, whose repair omits an isolated target.
 	replacement *volumemeta.Volume
@@ -91,9 +91,13 @@ func (runner *stepRunner) buildShards(termCtx, ctx context.Context) stepResult {
 	if err != nil {
 		return stepResult{err: err}
 	}
-	current := &volumeBuild{stepRunner: runner, rows: live.Rows.SubtractRanges(runner.state.UndecodableBlocks), span: shard.Range{Count: live.EndBlock}}
+	current := &volumeBuild{
+		stepRunner: runner, rows: live.Rows.SubtractRanges(runner.state.UndecodableBlocks),
+		span: shard.Range{Count: live.EndBlock},
+	}
 	if skipped := current.selectSkippedRows(ctx); len(skipped) > 0 && !isCollection(runner.step) {
-		return stepResult{next: planner.ApplyBuild(&runner.state.Volume, nil, volumemeta.BuildProgress{UndecodableBlocks: skipped})}
+		return stepResult{next: planner.ApplyBuild(&runner.state.Volume, nil,
+			volumemeta.BuildProgress{UndecodableBlocks: skipped})}
 	}
 	if failure := runner.Index.Backoffs.GetFailure(runner.state.ID); failure.ListYieldingActions() != nil {
 		current.hasBrokenLinks = errors.Is(failure.Cause, build.ErrBrokenLink)
@@ -101,7 +105,9 @@ func (runner *stepRunner) buildShards(termCtx, ctx context.Context) stepResult {
 	if err := current.updateLayout(); err != nil && !isCollection(runner.step) {
 		return stepResult{err: err}
 	}
-	nodes := runner.Storage.NewJobNodes(runner.Leader.GetFirstTerm(), func() storage.BuildLayout { return *current.layout.Load() })
+	nodes := runner.Storage.NewJobNodes(runner.Leader.GetFirstTerm(), func() storage.BuildLayout {
+		return *current.layout.Load()
+	})
 	current.driver = build.NewDriver(termCtx, nodes, current.newPlan())
 	defer current.driver.Close()
 	if err := current.runJobs(termCtx, ctx); err != nil {
@@ -116,8 +122,11 @@ func (runner *stepRunner) buildShards(termCtx, ctx context.Context) stepResult {
 func (current *volumeBuild) newPlan() build.Plan {
 	operation := current.state.Operation
 	plan := build.Plan{
-		Key: build.Key{Volume: current.state.ID, ShardNumber: operation.GetBuildNumber()}, Built: operation.ListBuiltSpans(),
-		Job: build.Job{Class: operation.Class, Span: current.span, Rows: current.rows, MaxBatchBlocks: storage.MaxPieceBlocks},
+		Key:   build.Key{Volume: current.state.ID, ShardNumber: operation.GetBuildNumber()},
+		Built: operation.ListBuiltSpans(),
+		Job: build.Job{
+			Class: operation.Class, Span: current.span, Rows: current.rows, MaxBatchBlocks: storage.MaxPieceBlocks,
+		},
 	}
 	for _, entry := range current.state.Shards {
 		if cohort := current.environment.Map.Nodes[entry.Node].Cohort; !slices.Contains(plan.Cohorts, cohort) {
@@ -146,7 +155,9 @@ func (current *volumeBuild) updateLayout() (err error) {
 	}
 	upNodes, excluded := layout.ListUpNodes(), current.listExcludedSources()
 	layout.Sources = markSourcesUp(layout.Sources, excluded)
-	if previous := current.layout.Load(); previous != nil && slices.Equal(previous.Sources, layout.Sources) && slices.Equal(previous.Targets, layout.Targets) {
+	previous := current.layout.Load()
+	if previous != nil && slices.Equal(previous.Sources, layout.Sources) &&
+		slices.Equal(previous.Targets, layout.Targets) {
 		return nil
 	}
 	current.layout.Store(&layout)
@@ -229,8 +240,8 @@ const (
 	cancelJobs
 )
 
-// decideAgain gives the driver the policy for the current map. Unless the operation is aborted, it lets the running batches
-// finish, because their bytes would move twice, or count for no row.
+// decideAgain gives the driver the policy for the current map. Unless the operation is aborted, it lets the running
+// batches finish, because their bytes would move twice, or count for no row.
 func (current *volumeBuild) decideAgain() jobOutcome {
 	current.environment = current.Index.GetVolumeEnvironment(current.state.ID)
 	step := current.workers.decideWorkerStep(current.state, current.environment)
@@ -241,7 +252,8 @@ func (current *volumeBuild) decideAgain() jobOutcome {
 		return leaveJobs
 	}
 	policy := build.Policy{GetPriority: current.newPriorityFunc()}
-	if step.Action == planner.Build && !isCollection(current.step) && !current.workers.mustYield(step) && current.updateLayout() == nil {
+	if step.Action == planner.Build && !isCollection(current.step) && !current.workers.mustYield(step) &&
+		current.updateLayout() == nil {
 		policy.Builders = current.builders
 	}
 	var downNodes []topology.NodeID
@@ -297,8 +309,9 @@ func (current *volumeBuild) refreshState() error {
 func (current *volumeBuild) getProgress() volumemeta.BuildProgress {
 	built := current.driver.GetBuiltSpans()
 	progress := volumemeta.BuildProgress{
-		Spans: built.SubtractRanges(current.state.Operation.ListBuiltSpans()), Rows: shard.RowSet{}, UndecodableBlocks: current.driver.GetUndecodableBlocks(),
-		IsComplete: len(shard.Ranges{}.AppendRange(current.span).SubtractRanges(built)) == 0,
+		Spans: built.SubtractRanges(current.state.Operation.ListBuiltSpans()), Rows: shard.RowSet{},
+		UndecodableBlocks: current.driver.GetUndecodableBlocks(),
+		IsComplete:        len(shard.Ranges{}.AppendRange(current.span).SubtractRanges(built)) == 0,
 	}
 	for usedSlots, ranges := range current.driver.GetBuiltRows() {
 		if unrecorded := ranges.IntersectRanges(progress.Spans); len(unrecorded) > 0 {
@@ -308,7 +321,8 @@ func (current *volumeBuild) getProgress() volumemeta.BuildProgress {
 	return progress
 }
 
-// commitProgress leaves the completion to finishBuild, so that it is recorded together with the damage that the jobs have met.
+// commitProgress leaves the completion to finishBuild, so that it is recorded together with the damage that the jobs
+// have met.
 func (current *volumeBuild) commitProgress(ctx context.Context) error {
 	progress := current.getProgress()
 	hasProgress := len(progress.Spans) > 0 && !progress.IsComplete
@@ -321,7 +335,8 @@ func (current *volumeBuild) commitProgress(ctx context.Context) error {
 	if hasProgress && isProgressCommitDue(buildCount, time.Since(current.committedAt)) {
 		current.committedAt = time.Now()
 		err := tablet.UpdateLocally(ctx, current.Leader, "", func(transaction *tablet.Transaction) error {
-			return volumemeta.SwapVolume(transaction, current.state.VersionedVolume, planner.ApplyBuild(&current.state.Volume, nil, progress))
+			return volumemeta.SwapVolume(transaction, current.state.VersionedVolume,
+				planner.ApplyBuild(&current.state.Volume, nil, progress))
 		})
 		// After a conflict with a report of damage, the next commit includes this progress.
 		if err != nil && !errors.Is(err, errkind.Conflict) {
@@ -372,10 +387,12 @@ func (current *volumeBuild) finishBuild(ctx context.Context) stepResult {
 	return stepResult{next: next}
 }
 
-// selectValidReports takes the blocks that are live after the reports were made. Those were live during the batch too, so
-// no leader can have punched them, and their damage is real. Other batches are built again, without the freed rows.
+// selectValidReports takes the blocks that are live after the reports were made. Those were live during the batch too,
+// so no leader can have punched them, and their damage is real. Other batches are built again, without the freed rows.
 func selectValidReports(reports []build.Report, live shard.Ranges) []build.Report {
-	return slices.DeleteFunc(slices.Clone(reports), func(report build.Report) bool { return len(report.Blocks.SubtractRanges(live)) > 0 })
+	return slices.DeleteFunc(slices.Clone(reports), func(report build.Report) bool {
+		return len(report.Blocks.SubtractRanges(live)) > 0
+	})
 }
 
 // reserveSpace leases the whole size of each target on its node, which is the only place where the builds
@@ -386,10 +403,12 @@ func (runner *stepRunner) reserveSpace(
 ) (failedNode topology.NodeID, err error) {
 	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
 	defer cancel()
-	for _, entry := range slices.SortedStableFunc(slices.Values(state.ListBuildTargets()), func(a, b volumemeta.Shard) int { return cmp.Compare(a.Node, b.Node) }) {
+	for _, entry := range slices.SortedStableFunc(slices.Values(state.ListBuildTargets()),
+		func(a, b volumemeta.Shard) int { return cmp.Compare(a.Node, b.Node) }) {
 		use := planner.GetSpaceUse(&state, state.Operation, entry.Node)
 		leaseCtx, cancelLease := context.WithTimeout(ctx, leaseTimeout)
-		err := runner.Storage.ReserveSpace(leaseCtx, clusterMap.LocateShard(&state.Volume, entry), use, state.Usage.GetStoredBytes(entry.Role))
+		err := runner.Storage.ReserveSpace(leaseCtx, clusterMap.LocateShard(&state.Volume, entry), use,
+			state.Usage.GetStoredBytes(entry.Role))
 		cancelLease()
 		if err != nil {
 			return entry.Node, err
@@ -398,13 +417,16 @@ func (runner *stepRunner) reserveSpace(
 	return 0, nil
 }
 
-// failBuild aborts the operation if failedNode, which may be 0, has no space, so that its other targets get theirs back.
-// A node that has not answered has not refused anything, so a repair replaces it only after PersistentFailureDuration.
+// failBuild aborts the operation if failedNode, which may be 0, has no space, so that its other targets get theirs
+// back. A node that has not answered has not refused anything, so a repair replaces it only after
+// PersistentFailureDuration.
 func (runner *stepRunner) failBuild(next *volumemeta.Volume, failedNode topology.NodeID, cause error) stepResult {
 	switch {
 	case errors.Is(cause, context.Canceled) || errors.Is(cause, storage.ErrObsoleteLeader):
 	case IsLinkError(cause):
-		if failure := runner.Index.Backoffs.GetFailure(next.ID); failure != nil && IsLinkError(failure.Cause) && time.Since(failure.Since) >= volumeindex.PersistentFailureDuration {
+		failure := runner.Index.Backoffs.GetFailure(next.ID)
+		if failure != nil && IsLinkError(failure.Cause) &&
+			time.Since(failure.Since) >= volumeindex.PersistentFailureDuration {
 			state := runner.state
 			state.Volume = *next
 			next = cmp.Or(planner.ReplaceRepairTarget(state, runner.environment, failedNode), next)
@@ -419,7 +441,8 @@ func (runner *stepRunner) failBuild(next *volumemeta.Volume, failedNode topology
 			next.Suspended = nil
 		} else if next.Operation.Class == qos.ClassRepair && next.Operation.SpaceUse == nil {
 			// A node that is full for a conversion or a relocation still has the reserve for repair.
-			runner.Index.WriteFailures.RecordWriteFailure(runner.Cluster.GetMap().Nodes[failedNode], volumeindex.WriteFailureLimit, cause)
+			runner.Index.WriteFailures.RecordWriteFailure(runner.Cluster.GetMap().Nodes[failedNode],
+				volumeindex.WriteFailureLimit, cause)
 		}
 		next.Operation = nil
 	default:
@@ -430,5 +453,6 @@ func (runner *stepRunner) failBuild(next *volumemeta.Volume, failedNode topology
 
 // IsLinkError reports whether err is the failure of a connection, as opposed to an answer.
 func IsLinkError(err error) bool {
-	return errors.Is(err, rpc.ErrTransport) || errors.Is(err, health.ErrUnreachable) || errors.Is(err, build.ErrBrokenLink)
+	return errors.Is(err, rpc.ErrTransport) || errors.Is(err, health.ErrUnreachable) ||
+		errors.Is(err, build.ErrBrokenLink)
 }

@@ -50,16 +50,23 @@ func TestAbortCancelsTheJobsOfAnEarlierLeader(t *testing.T) {
 		shardservice.NewLineageGuard(storage.Lineage{}, func(storage.Lineage) error { return nil }))
 	// The job starts no batch, so only a cancellation finishes it while it is polled.
 	service.SetConversionPaused(func(string) bool { return true })
-	root.Delta.Store(&cluster.Delta{Version: 1, Config: &cluster.Config{FormatVersion: cluster.FormatVersion}, Nodes: []cluster.Node{{
-		NodeInfo: cluster.NodeInfo{ID: endpoint.Peer.ID, Address: endpoint.Peer.Address, Roles: []config.Role{config.RoleStorage}}, State: cluster.NodeUp,
-	}}})
+	root.Delta.Store(&cluster.Delta{Version: 1, Config: &cluster.Config{FormatVersion: cluster.FormatVersion},
+		Nodes: []cluster.Node{{
+			NodeInfo: cluster.NodeInfo{ID: endpoint.Peer.ID, Address: endpoint.Peer.Address,
+				Roles: []config.Role{config.RoleStorage}}, State: cluster.NodeUp,
+		}}})
 	clusterMap, err := c.Cluster.SyncMap(t.Context())
 	require.NoError(t, err)
 
-	roles := erasure.Code{DataSlots: 12, ParitySlots: 3, Basis: erasure.Nested}.ListRoles(erasure.Profile{DataCount: 12, ParityCount: 3})
+	roles := erasure.Code{DataSlots: 12, ParitySlots: 3,
+		Basis: erasure.Nested}.ListRoles(erasure.Profile{DataCount: 12, ParityCount: 3})
 	volume := volumemeta.Volume{
 		Shards: []volumemeta.Shard{{Role: roles[0], Node: endpoint.Peer.ID}}, ShardCount: 2,
-		Operation: &volumemeta.Operation{Class: qos.ClassConversion, Pending: []volumemeta.Shard{{Number: 1, Role: roles[12], Node: endpoint.Peer.ID}}},
+		Operation: &volumemeta.Operation{
+			Class: qos.ClassConversion, Pending: []volumemeta.Shard{{
+				Number: 1, Role: roles[12], Node: endpoint.Peer.ID,
+			}},
+		},
 	}
 	require.NoError(t, tablet.UpdateLocally(t.Context(), c.Leader, "", func(transaction *tablet.Transaction) error {
 		_, err := volumemeta.CreateVolume(transaction, 1, 0, &volume, 1)
@@ -69,9 +76,14 @@ func TestAbortCancelsTheJobsOfAnEarlierLeader(t *testing.T) {
 	require.NoError(t, err)
 
 	earlierTerm := c.Leader.GetFirstTerm() - 1
-	nodes := c.Storage.NewJobNodes(earlierTerm, func() storage.BuildLayout { return storage.BuildLayout{Sources: clusterMap.LocateSources(&volume)} })
+	nodes := c.Storage.NewJobNodes(earlierTerm, func() storage.BuildLayout {
+		return storage.BuildLayout{Sources: clusterMap.LocateSources(&volume)}
+	})
 	id, span := build.JobID{Key: build.Key{Volume: volume.ID, ShardNumber: 1}}, shard.Range{Count: 1}
-	job := build.Job{Class: qos.ClassConversion, Span: span, Rows: shard.RowSet{1: {span}}, BatchBlocks: 1, Cohorts: []string{"paused"}}
+	job := build.Job{
+		Class: qos.ClassConversion, Span: span, Rows: shard.RowSet{1: {span}}, BatchBlocks: 1,
+		Cohorts: []string{"paused"},
+	}
 	statuses := make(chan build.Status, 1)
 	go func() {
 		defer close(statuses)
@@ -107,7 +119,9 @@ func TestFailingRepairSkipsRowsOnlyIfNoBuilderReachesTheExcludedNode(t *testing.
 	const isolationMethod rpc.Method[[]topology.Peer, bool] = "storage.CheckIsolation"
 	state, environment := controltest.NewCappedSplit(t)
 	state.IsSealed, environment.Map.Policies = true, nil
-	credentials, delta, lastIndex := rpctest.NewCredentials(t), cluster.Delta{Version: environment.Map.Version + 1}, len(state.Shards)-1
+	credentials := rpctest.NewCredentials(t)
+	delta := cluster.Delta{Version: environment.Map.Version + 1}
+	lastIndex := len(state.Shards) - 1
 	var isLastNodeConnected atomic.Bool
 	for _, node := range environment.Map.Nodes {
 		endpoint := rpctest.StartEndpoint(t, credentials, topology.Peer{ID: node.ID})
@@ -127,7 +141,9 @@ func TestFailingRepairSkipsRowsOnlyIfNoBuilderReachesTheExcludedNode(t *testing.
 	require.Equal(t, planner.Begin, step.Action, step.Err)
 	state.Volume = *step.Next
 
-	leader, failure, blocks := rpctest.StartEndpoint(t, credentials, topology.Peer{}), &volumeindex.StepFailure{}, shard.NewRanges(0, 1)
+	leader := rpctest.StartEndpoint(t, credentials, topology.Peer{})
+	failure := &volumeindex.StepFailure{}
+	blocks := shard.NewRanges(0, 1)
 	runner := newTestRunner(t, &controltest.Term{Storage: shardclient.New(leader.Client)})
 	runner.state, runner.environment = state, environment
 	runner.Index.Backoffs.SetBackoff(state.ID, time.Second, environment.Map, failure)

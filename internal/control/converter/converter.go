@@ -146,7 +146,9 @@ func readVolumeState(leader *tablet.Leader, id shard.VolumeID) (volumemeta.Volum
 	})
 }
 
-func (converter *Converter) runNextStep(ctx context.Context, id shard.VolumeID, running *worker) (more bool, idleTime time.Duration, err error) {
+func (converter *Converter) runNextStep(
+	ctx context.Context, id shard.VolumeID, running *worker,
+) (more bool, idleTime time.Duration, err error) {
 	if err := converter.Limits.waitForStep(ctx, running.class); err != nil {
 		return false, 0, err
 	}
@@ -156,7 +158,8 @@ func (converter *Converter) runNextStep(ctx context.Context, id shard.VolumeID, 
 	}
 	environment := converter.Index.GetVolumeEnvironment(id)
 	step, pool, mayHaveJobs := converter.workers.decideStep(&state, environment)
-	if step.Action == planner.Wait || pool != running.workerPool && pool != (workerPool{}) || converter.workers.mustYield(step) {
+	if step.Action == planner.Wait || pool != running.workerPool && pool != (workerPool{}) ||
+		converter.workers.mustYield(step) {
 		return false, 0, nil
 	}
 	stepCtx, cancel := context.WithCancel(ctx)

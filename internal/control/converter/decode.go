@@ -44,14 +44,17 @@ func (runner *stepRunner) decodeBlocks(ctx context.Context) stepResult {
 		return stepResult{err: err}
 	}
 	if len(undecodable) > 0 {
-		runner.Logger.Error("blocks cannot be decoded", "volume", volume.ID, "first_block", undecodable[0].Start, "block_count", undecodable.CountBlocks())
+		runner.Logger.Error("blocks cannot be decoded", "volume", volume.ID, "first_block", undecodable[0].Start,
+			"block_count", undecodable.CountBlocks())
 	}
 	return stepResult{next: planner.ApplyDecode(volume, clusterMap, runner.step.Shards, undecodable)}
 }
 
 // rebuildMissingBlocks writes ranges to those of the step's shards that do not hold them intact. It returns the blocks
 // that some of those shards still lack.
-func (runner *stepRunner) rebuildMissingBlocks(ctx context.Context, selectBuilder builderSelector, usedSlots int, ranges shard.Ranges) (undecodable shard.Ranges, err error) {
+func (runner *stepRunner) rebuildMissingBlocks(
+	ctx context.Context, selectBuilder builderSelector, usedSlots int, ranges shard.Ranges,
+) (undecodable shard.Ranges, err error) {
 	volume, clusterMap := &runner.state.Volume, runner.environment.Map
 	findings, err := runner.scrubRows(ctx, usedSlots, ranges)
 	layout := storage.BuildLayout{Sources: clusterMap.LocateSources(volume)}
@@ -72,17 +75,20 @@ func (runner *stepRunner) rebuildMissingBlocks(ctx context.Context, selectBuilde
 	for targets := range slices.Chunk(layout.Targets, 1) {
 		builder := selectBuilder(targets)
 		rebuilds.Go(func() error {
-			_, err := runner.rebuildBlocks(ctx, builder, storage.BuildLayout{Sources: layout.Sources, Targets: targets}, usedSlots, undecodable)
+			_, err := runner.rebuildBlocks(ctx, builder, storage.BuildLayout{Sources: layout.Sources, Targets: targets},
+				usedSlots, undecodable)
 			return err
 		})
 	}
 	return undecodable, rebuilds.Wait()
 }
 
-// saveReadableMembers restores the redundancy of the extents that clients can still read although they touch undecodable
-// blocks, and returns the blocks that remain so. A row with a digest is rewritten in place. The members of any other packed
-// row are queued for a move, which also frees a row whose undecodable blocks belong to no live member.
-func (runner *stepRunner) saveReadableMembers(ctx context.Context, selectBuilder builderSelector, undecodable shard.Ranges) (shard.Ranges, error) {
+// saveReadableMembers restores the redundancy of the extents that clients can still read although they touch
+// undecodable blocks, and returns the blocks that remain so. A row with a digest is rewritten in place. The members of
+// any other packed row are queued for a move, which also frees a row whose undecodable blocks belong to no live member.
+func (runner *stepRunner) saveReadableMembers(
+	ctx context.Context, selectBuilder builderSelector, undecodable shard.Ranges,
+) (shard.Ranges, error) {
 	volume, clusterMap := &runner.state.Volume, runner.environment.Map
 	firstBlocks, err := tablet.View(ctx, runner.Leader, func(reader tablet.Reader) ([]int64, error) {
 		return volumemeta.ListOverlappingRows(reader, volume.ID, undecodable)
@@ -96,13 +102,15 @@ func (runner *stepRunner) saveReadableMembers(ctx context.Context, selectBuilder
 		isRewritten := false
 		if err == nil && len(members) == 1 && len(members[0].Extent.Digest) > 0 {
 			sources, targets := clusterMap.LocateSources(volume), clusterMap.LocateShards(volume, runner.step.Shards)
-			isRewritten, err = runner.Storage.RewriteRow(ctx, selectBuilder(targets), members[0].Extent, volume.Code.DataSlots, sources, targets)
+			isRewritten, err = runner.Storage.RewriteRow(ctx, selectBuilder(targets), members[0].Extent,
+				volume.Code.DataSlots, sources, targets)
 		}
 		switch {
 		case err != nil:
 			return nil, err
 		case isRewritten:
-			undecodable = undecodable.SubtractRanges(shard.NewRanges(block, members[0].Extent.GetShape(volume.Code.DataSlots).ChunkBlocks))
+			undecodable = undecodable.SubtractRanges(shard.NewRanges(block,
+				members[0].Extent.GetShape(volume.Code.DataSlots).ChunkBlocks))
 		default:
 			damagedRows = append(damagedRows, block)
 		}
@@ -118,11 +126,13 @@ func (runner *stepRunner) saveReadableMembers(ctx context.Context, selectBuilder
 // builderSelector returns the node that writes targets in a Decode step. It is not safe for concurrent use.
 type builderSelector func(targets []storage.Location) topology.Peer
 
-// newBuilderSelector prefers the first target, which saves a transfer. If that has a broken link within the volume, it selects the
-// node that reaches the most targets, and then the most sources. It probes the other nodes only then, and only once.
+// newBuilderSelector prefers the first target, which saves a transfer. If that has a broken link within the volume, it
+// selects the node that reaches the most targets, and then the most sources. It probes the other nodes only then, and
+// only once.
 func (runner *stepRunner) newBuilderSelector(ctx context.Context) builderSelector {
 	// The targets of a Decode step are sources too.
-	sources := slices.DeleteFunc(runner.environment.Map.LocateSources(&runner.state.Volume), func(source storage.Location) bool { return source.IsDown })
+	sources := slices.DeleteFunc(runner.environment.Map.LocateSources(&runner.state.Volume),
+		func(source storage.Location) bool { return source.IsDown })
 	reachable, hasProbedAll := map[topology.Peer][]storage.Location{}, false
 	return func(targets []storage.Location) topology.Peer {
 		builder := targets[0].Peer
@@ -140,7 +150,8 @@ func (runner *stepRunner) newBuilderSelector(ctx context.Context) builderSelecto
 		for peer, locations := range reachable {
 			score := len(locations)
 			for _, target := range targets {
-				if slices.ContainsFunc(locations, func(location storage.Location) bool { return location.Peer == target.Peer }) {
+				if slices.ContainsFunc(locations,
+					func(location storage.Location) bool { return location.Peer == target.Peer }) {
 					score += len(sources)
 				}
 			}

@@ -16,18 +16,22 @@ func (current *volumeBuild) listExcludedSources() []storage.Location {
 	for usedSlots := range current.rows {
 		maxUsedSlots = max(maxUsedSlots, usedSlots)
 	}
-	return clusterMap.LocateShards(volume, planner.ListExcludedSources(volume, volume.Operation, clusterMap, maxUsedSlots))
+	return clusterMap.LocateShards(volume, planner.ListExcludedSources(volume, volume.Operation, clusterMap,
+		maxUsedSlots))
 }
 
-// selectSkippedRows returns the rows that need excluded nodes only if the builds have failed persistently, and no builder reaches those nodes.
+// selectSkippedRows returns the rows that need excluded nodes only if the builds have failed persistently, and no
+// builder reaches those nodes.
 func (current *volumeBuild) selectSkippedRows(ctx context.Context) shard.Ranges {
 	volume, clusterMap := &current.state.Volume, current.environment.Map
 	if excluded := current.listExcludedSources(); len(excluded) > 0 {
 		if failure := current.Index.Backoffs.GetFailure(volume.ID); failure == nil || !failure.IsPersistent {
 			return nil
 		}
-		candidates := slices.Concat(clusterMap.LocateSources(volume), clusterMap.LocateShards(volume, volume.ListBuildTargets()))
-		if _, reachable := current.findBuilderForSources(ctx, candidates, excluded); len(reachable) == len(excluded) || ctx.Err() != nil {
+		candidates := slices.Concat(clusterMap.LocateSources(volume),
+			clusterMap.LocateShards(volume, volume.ListBuildTargets()))
+		_, reachable := current.findBuilderForSources(ctx, candidates, excluded)
+		if len(reachable) == len(excluded) || ctx.Err() != nil {
 			return nil
 		}
 	}
@@ -53,9 +57,11 @@ func (runner *stepRunner) rebuildBlocks(
 	return runner.Storage.RebuildBlocksOnNode(ctx, builder, layout, shard.RowSet{usedSlots: undecodable})
 }
 
-// findBuilderForSources returns the node of candidates that is up and reaches the most of sources, and the sources that it reaches.
-// It selects at random among equal nodes, so that a step that has failed on one builder tries another.
-func (runner *stepRunner) findBuilderForSources(ctx context.Context, candidates, sources []storage.Location) (builder topology.Peer, reachable []storage.Location) {
+// findBuilderForSources returns the node of candidates that is up and reaches the most of sources, and the sources that
+// it reaches. It selects at random among equal nodes, so that a step that has failed on one builder tries another.
+func (runner *stepRunner) findBuilderForSources(
+	ctx context.Context, candidates, sources []storage.Location,
+) (builder topology.Peer, reachable []storage.Location) {
 	for peer, peerSources := range runner.probeBuilderLinks(ctx, candidates, sources) {
 		if len(peerSources) > len(reachable) {
 			builder, reachable = peer, peerSources
@@ -65,14 +71,17 @@ func (runner *stepRunner) findBuilderForSources(ctx context.Context, candidates,
 }
 
 // probeBuilderLinks returns, for each node of candidates that is up, those of sources that it holds or reaches.
-func (runner *stepRunner) probeBuilderLinks(ctx context.Context, candidates, sources []storage.Location) map[topology.Peer][]storage.Location {
+func (runner *stepRunner) probeBuilderLinks(
+	ctx context.Context, candidates, sources []storage.Location,
+) map[topology.Peer][]storage.Location {
 	sourcesByBuilder := map[topology.Peer][]storage.Location{}
 	var mutex sync.Mutex
 	var probes sync.WaitGroup
 	for _, candidate := range candidates {
 		for _, source := range sources {
 			probes.Go(func() {
-				if candidate.IsDown || candidate.Peer != source.Peer && !runner.Storage.CanNodeReachPeer(ctx, candidate.Peer, source.Peer) {
+				if candidate.IsDown || candidate.Peer != source.Peer &&
+					!runner.Storage.CanNodeReachPeer(ctx, candidate.Peer, source.Peer) {
 					return
 				}
 				mutex.Lock()

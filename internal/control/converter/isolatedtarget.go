@@ -20,8 +20,9 @@ const (
 	isolationCheckInterval   = 20 * time.Second
 )
 
-// A target's disk is slow once half of all samples, and of at least diskSampleCount, have found a transfer that has run for a whole
-// diskSampleInterval. The repair has then waited for about as long as the progress that a replacement discards has taken.
+// A target's disk is slow once half of all samples, and of at least diskSampleCount, have found a transfer that has run
+// for a whole diskSampleInterval. The repair has then waited for about as long as the progress that a replacement
+// discards has taken.
 const (
 	diskSampleInterval = time.Second
 	diskSampleCount    = 8
@@ -30,9 +31,11 @@ const (
 // slowLeaseTimeout is the time from which a target's first lease, which creates its file, shows a slow disk.
 const slowLeaseTimeout = diskSampleCount / 2 * diskSampleInterval
 
-// reserveOrReplaceTargets is reserveSpace, except that it returns a replacement for a repair whose Begin step has selected
-// a target with a slow disk. The samples of watchTargets cover only transfers, which follow the leases.
-func (runner *stepRunner) reserveOrReplaceTargets(ctx context.Context) (replacement *volumemeta.Volume, failedNode topology.NodeID, err error) {
+// reserveOrReplaceTargets is reserveSpace, except that it returns a replacement for a repair whose Begin step has
+// selected a target with a slow disk. The samples of watchTargets cover only transfers, which follow the leases.
+func (runner *stepRunner) reserveOrReplaceTargets(
+	ctx context.Context,
+) (replacement *volumemeta.Volume, failedNode topology.NodeID, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go runner.cancelOnTargetFailure(ctx, cancel, runner.environment.Map, runner.state.ListBuildTargets())
@@ -49,13 +52,16 @@ func (runner *stepRunner) reserveOrReplaceTargets(ctx context.Context) (replacem
 	return nil, failedNode, err
 }
 
-// cancelOnTargetFailure calls cancel once one of targets that is up in decidedIn is no longer up. It returns when ctx ends.
-// interruptStaleSteps exempts a Build step, which follows the map itself only after its reservations.
-func (runner *stepRunner) cancelOnTargetFailure(ctx context.Context, cancel context.CancelFunc, decidedIn *cluster.Map, targets []volumemeta.Shard) {
+// cancelOnTargetFailure calls cancel once one of targets that is up in decidedIn is no longer up. It returns when ctx
+// ends. interruptStaleSteps exempts a Build step, which follows the map itself only after its reservations.
+func (runner *stepRunner) cancelOnTargetFailure(
+	ctx context.Context, cancel context.CancelFunc, decidedIn *cluster.Map, targets []volumemeta.Shard,
+) {
 	for ctx.Err() == nil {
 		clusterMap, changed := runner.Cluster.WatchMap()
 		for _, entry := range targets {
-			if decidedIn.Nodes[entry.Node].GetShardState() == cluster.NodeUp && clusterMap.Nodes[entry.Node].GetShardState() != cluster.NodeUp {
+			if decidedIn.Nodes[entry.Node].GetShardState() == cluster.NodeUp &&
+				clusterMap.Nodes[entry.Node].GetShardState() != cluster.NodeUp {
 				cancel()
 			}
 		}
@@ -80,15 +86,17 @@ func (runner *stepRunner) replaceTarget(fault targetFault) *volumemeta.Volume {
 	}
 	replacement := replaceNode(runner.state, runner.environment, fault.node)
 	if replacement != nil {
-		runner.Logger.Warn("replacing a repair target that cannot reach its sources or has a slow disk", "volume", runner.state.ID, "node", runner.environment.Map.Nodes[fault.node].Name)
+		runner.Logger.Warn("replacing a repair target that cannot reach its sources or has a slow disk", "volume",
+			runner.state.ID, "node", runner.environment.Map.Nodes[fault.node].Name)
 	}
 	return replacement
 }
 
-// watchTargets reports each target of a repair that its sources cannot reach, until ctx ends. The root cannot always exclude
-// such a node, and the build itself fails only after every builder has waited for it in turn.
+// watchTargets reports each target of a repair that its sources cannot reach, until ctx ends. The root cannot always
+// exclude such a node, and the build itself fails only after every builder has waited for it in turn.
 //
-// It also reports a target with a slow disk, but only after a Begin step. A replacement has none, so a repair finishes even if all disks are slow.
+// It also reports a target with a slow disk, but only after a Begin step. A replacement has none, so a repair finishes
+// even if all disks are slow.
 func (current *volumeBuild) watchTargets(ctx context.Context, checks *sync.WaitGroup) <-chan targetFault {
 	if !current.state.Operation.IsRepair() || isCollection(current.step) {
 		return nil

@@ -12,12 +12,12 @@ import (
 	"restripe/internal/storage/build"
 )
 
-// requiresStoppedJobs reports whether the jobs of the volume's build, if it has one, have to be stopped and their progress
-// committed before step.
+// requiresStoppedJobs reports whether the jobs of the volume's build, if it has one, have to be stopped and their
+// progress committed before step.
 //
-// Every step that removes the blocks of freed rows requires that, be it a punch, an audit or the volume's deletion: a job
-// would take the holes for damage, and read many times its bytes to decode around them. A wait requires it because it has
-// no bound, and a node keeps the progress of a job only for build.RetentionDuration.
+// Every step that removes the blocks of freed rows requires that, be it a punch, an audit or the volume's deletion: a
+// job would take the holes for damage, and read many times its bytes to decode around them. A wait requires it because
+// it has no bound, and a node keeps the progress of a job only for build.RetentionDuration.
 func requiresStoppedJobs(state *volumemeta.VolumeState, step planner.Step) bool {
 	switch step.Action {
 	case planner.Build, planner.Abort:
@@ -33,14 +33,14 @@ func hasUnfinishedBuild(state *volumemeta.VolumeState) bool {
 	return state.Operation != nil && !state.Operation.IsBuilt
 }
 
-// isCollection reports whether step submits no jobs, and only stops and collects those that exist. It does not apply to the
-// steps of the index, which omit their shards.
+// isCollection reports whether step submits no jobs, and only stops and collects those that exist. It does not apply to
+// the steps of the index, which omit their shards.
 func isCollection(step planner.Step) bool {
 	return step.Action == planner.Build && len(step.Shards) == 0
 }
 
-// cancelAbandonedJobs cancels the jobs of an unfinished build that the record next no longer has. An earlier leader or step may
-// have left them running, and their batches would use the cap until a target refuses a write.
+// cancelAbandonedJobs cancels the jobs of an unfinished build that the record next no longer has. An earlier leader or
+// step may have left them running, and their batches would use the cap until a target refuses a write.
 func (runner *stepRunner) cancelAbandonedJobs(ctx context.Context, next *volumemeta.Volume) {
 	volume, clusterMap := &runner.state.Volume, runner.environment.Map
 	key, hasKey := findBuildKey(volume)
@@ -52,7 +52,8 @@ func (runner *stepRunner) cancelAbandonedJobs(ctx context.Context, next *volumem
 	var builders []topology.NodeID
 	for _, entry := range volume.ListAllShards() {
 		if clusterMap.Nodes[entry.Node].GetShardState() == cluster.NodeUp && !slices.Contains(builders, entry.Node) {
-			layout.Sources, builders = append(layout.Sources, clusterMap.LocateShard(volume, entry)), append(builders, entry.Node)
+			layout.Sources, builders = append(layout.Sources, clusterMap.LocateShard(volume, entry)),
+				append(builders, entry.Node)
 		}
 	}
 	nodes := runner.Storage.NewJobNodes(runner.Leader.GetFirstTerm(), func() storage.BuildLayout { return layout })

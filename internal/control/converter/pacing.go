@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// An audit waits for the slowest node of a volume, as a read does. Steps are fanOutIntervalFactor audits apart, so they
-	// slow down with handshakes, seeks and busy processors. See journal/scheduler.md.
+	// An audit waits for the slowest node of a volume, as a read does. Steps are fanOutIntervalFactor audits apart, so
+	// they slow down with handshakes, seeks and busy processors. See journal/scheduler.md.
 	fanOutIntervalFactor = 5
 	// maxFanOutInterval keeps one node that hangs from stopping the wave.
 	maxFanOutInterval = 300 * time.Millisecond
@@ -153,7 +153,8 @@ type buildRamp struct {
 
 func newBuildRamp(coreCount int) *buildRamp {
 	ramp := &buildRamp{
-		interval: buildIntervalPerCore / time.Duration(coreCount), vacancies: make(chan struct{}, maxVacancyCount), turn: make(chan struct{}, 1),
+		interval: buildIntervalPerCore / time.Duration(coreCount), vacancies: make(chan struct{}, maxVacancyCount),
+		turn: make(chan struct{}, 1),
 	}
 	for range maxVacancyCount {
 		ramp.addVacancy()
@@ -200,5 +201,6 @@ func (limits *ProcessLimits) selectRamp(step planner.Step) *buildRamp {
 
 // beginsCappedBuild reports whether step begins an operation that has jobs, in a class that has a cap.
 func beginsCappedBuild(step planner.Step, clusterMap *cluster.Map) bool {
-	return step.Action == planner.Begin && !step.Next.Operation.IsBuilt && workload.GetCapShare(clusterMap, step.Class) < 1
+	return step.Action == planner.Begin && !step.Next.Operation.IsBuilt &&
+		workload.GetCapShare(clusterMap, step.Class) < 1
 }

@@ -41,22 +41,28 @@ type RebalancePlan struct {
 }
 
 // listMovableVolumes puts the largest first, so that the small ones can even out what remains.
-func (converter *Converter) listMovableVolumes(ctx context.Context, mapVersion uint64) (entries []*volumeindex.Entry, movingCount int, err error) {
-	err = converter.Index.VisitVolumes(ctx, mapVersion, func(entry *volumeindex.Entry, environment planner.Environment) {
-		if rebalance := environment.Map.Rebalance; entry.State.Operation.IsMove() {
-			movingCount++
-		} else if !rebalance.IsRunning() || entry.State.CreatedAt.Before(rebalance.StartedAt) {
-			entries = append(entries, new(*entry))
-		}
-	})
+func (converter *Converter) listMovableVolumes(
+	ctx context.Context, mapVersion uint64,
+) (entries []*volumeindex.Entry, movingCount int, err error) {
+	err = converter.Index.VisitVolumes(ctx, mapVersion,
+		func(entry *volumeindex.Entry, environment planner.Environment) {
+			if rebalance := environment.Map.Rebalance; entry.State.Operation.IsMove() {
+				movingCount++
+			} else if !rebalance.IsRunning() || entry.State.CreatedAt.Before(rebalance.StartedAt) {
+				entries = append(entries, new(*entry))
+			}
+		})
 	slices.SortFunc(entries, func(a, b *volumeindex.Entry) int {
-		return cmp.Or(cmp.Compare(b.State.Usage.LogicalBytes, a.State.Usage.LogicalBytes), cmp.Compare(a.State.ID, b.State.ID))
+		return cmp.Or(cmp.Compare(b.State.Usage.LogicalBytes, a.State.Usage.LogicalBytes),
+			cmp.Compare(a.State.ID, b.State.ID))
 	})
 	return entries, movingCount, err
 }
 
 // PlanRebalance serves the method of that name.
-func (converter *Converter) PlanRebalance(ctx context.Context, request RebalanceRequest) (plan RebalancePlan, err error) {
+func (converter *Converter) PlanRebalance(
+	ctx context.Context, request RebalanceRequest,
+) (plan RebalancePlan, err error) {
 	entries, movingCount, err := converter.listMovableVolumes(ctx, request.MapVersion)
 	if err != nil {
 		return plan, err
@@ -64,7 +70,8 @@ func (converter *Converter) PlanRebalance(ctx context.Context, request Rebalance
 	environment := converter.Index.GetEnvironment(converter.Cluster.GetMap())
 	rebalancer, isDryRun := planner.NewRebalancer(environment, request.Balance), request.MaxBeginCount == 0
 	plan.Balance = rebalancer.ChangedLoads
-	maxBeginCount := min(request.MaxBeginCount, converter.Shares.GetClassLimit(environment.Map, qos.ClassRepair)-movingCount)
+	maxBeginCount := min(request.MaxBeginCount,
+		converter.Shares.GetClassLimit(environment.Map, qos.ClassRepair)-movingCount)
 	var runners []*stepRunner
 	visitErr := converter.Index.VisitEntries(entries, func(entry *volumeindex.Entry) {
 		if !isDryRun && len(runners) >= maxBeginCount {
@@ -92,7 +99,8 @@ func (converter *Converter) PlanRebalance(ctx context.Context, request Rebalance
 // RunRebalancePass asks the tablets in turn, so that each sees the moves of the earlier ones. maxBeginCount is that
 // of RebalanceRequest. Any other pass than a dry run takes the tablets in random order, to spread the work.
 func RunRebalancePass(
-	ctx context.Context, client *mapclient.Client, clusterMap *cluster.Map, cohorts []string, usage reporting.UsageReport, maxBeginCount int,
+	ctx context.Context, client *mapclient.Client, clusterMap *cluster.Map, cohorts []string,
+	usage reporting.UsageReport, maxBeginCount int,
 ) (total RebalancePlan, err error) {
 	plannedBytes, ids := map[topology.NodeID]int64{}, clusterMap.ListObjectTablets()
 	for id, node := range usage.Nodes {
@@ -106,7 +114,8 @@ func RunRebalancePass(
 		if maxBeginCount > 0 && total.BegunCount >= maxBeginCount {
 			break
 		}
-		plan, err := PlanRebalance.Call(ctx, client.Router, id, RebalanceRequest{clusterMap.Version, total.Balance, maxBeginCount - total.BegunCount})
+		plan, err := PlanRebalance.Call(ctx, client.Router, id,
+			RebalanceRequest{clusterMap.Version, total.Balance, maxBeginCount - total.BegunCount})
 		if err != nil {
 			return total, err
 		}

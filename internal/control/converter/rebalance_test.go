@@ -43,7 +43,8 @@ func BenchmarkRebalancePass(b *testing.B) {
 			for b.Loop() {
 				rebalancer := planner.NewRebalancer(index.Environment, maps.Clone(balance))
 				for _, entry := range index.Entries {
-					if _, spansCohorts := planner.GetPrimaryCohort(index.Environment.Map, &entry.State.Volume); spansCohorts == isShared {
+					_, spansCohorts := planner.GetPrimaryCohort(index.Environment.Map, &entry.State.Volume)
+					if spansCohorts == isShared {
 						rebalancer.PlanMove(entry.State)
 					}
 				}

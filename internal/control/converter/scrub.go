@@ -18,7 +18,8 @@ func (runner *stepRunner) scrubBatch(ctx context.Context) stepResult {
 	ctx, cancel := context.WithTimeout(ctx, scrubBatchTimeout)
 	defer cancel()
 	volume := &runner.state.Volume
-	batch, err := runner.listLiveRows(ctx, planner.GetScrubProgress(volume, runner.environment).NextBlock, scrubBatchBlocks)
+	batch, err := runner.listLiveRows(ctx, planner.GetScrubProgress(volume, runner.environment).NextBlock,
+		scrubBatchBlocks)
 	if err != nil {
 		return stepResult{err: err}
 	}
@@ -53,7 +54,9 @@ func splitByTargets(ranges shard.Ranges, targets []planner.ScrubTarget) []scrubP
 	for _, target := range targets {
 		var divided []scrubPart
 		for _, part := range parts {
-			divided = append(divided, scrubPart{part.ranges.IntersectRanges(target.Spans), append(slices.Clone(part.shards), target.Shard)},
+			divided = append(divided, scrubPart{
+				part.ranges.IntersectRanges(target.Spans), append(slices.Clone(part.shards), target.Shard),
+			},
 				scrubPart{part.ranges.SubtractRanges(target.Spans), part.shards})
 		}
 		parts = slices.DeleteFunc(divided, func(part scrubPart) bool { return len(part.ranges) == 0 })
@@ -64,8 +67,12 @@ func splitByTargets(ranges shard.Ranges, targets []planner.ScrubTarget) []scrubP
 // scrubRows has each node verify its checksums, and checks the parity equations on the shards' signatures.
 // A violated equation is the parity's fault, unless a data shard differs from the digest in an extent.
 // It verifies targets beside the step's shards, and ignores those that it cannot reach.
-func (runner *stepRunner) scrubRows(ctx context.Context, usedSlots int, ranges shard.Ranges, targets ...volumemeta.Shard) (planner.Findings, error) {
-	stored := slices.DeleteFunc(slices.Concat(runner.step.Shards, targets), func(entry volumemeta.Shard) bool { return !entry.Role.IsStored(usedSlots) })
+func (runner *stepRunner) scrubRows(
+	ctx context.Context, usedSlots int, ranges shard.Ranges, targets ...volumemeta.Shard,
+) (planner.Findings, error) {
+	stored := slices.DeleteFunc(slices.Concat(runner.step.Shards, targets), func(entry volumemeta.Shard) bool {
+		return !entry.Role.IsStored(usedSlots)
+	})
 	seed, signatures := rand.Uint64(), make([][]byte, len(stored))
 	findings, err := runner.callShards(stored, func(index int, location storage.Location) (err error) {
 		signatures[index], err = runner.Storage.SignRanges(ctx, location, ranges, seed)
@@ -77,7 +84,8 @@ func (runner *stepRunner) scrubRows(ctx context.Context, usedSlots int, ranges s
 	})
 	// Shards are in slot order, so the data shards come first. The equations need all of them.
 	data := signatures[:min(usedSlots, len(stored))]
-	hasAllData := len(stored) >= usedSlots && stored[usedSlots-1].Role.IsData() && !slices.Contains(targets, stored[usedSlots-1])
+	hasAllData := len(stored) >= usedSlots && stored[usedSlots-1].Role.IsData() &&
+		!slices.Contains(targets, stored[usedSlots-1])
 	if err != nil || !hasAllData || slices.ContainsFunc(data, func(signature []byte) bool { return signature == nil }) {
 		return findings, err
 	}
@@ -85,12 +93,14 @@ func (runner *stepRunner) scrubRows(ctx context.Context, usedSlots int, ranges s
 	for index := usedSlots; index < len(stored); index++ {
 		erasure.Encode([]erasure.Role{stored[index].Role}, data, [][]byte{expected})
 		if signatures[index] != nil && !slices.Equal(signatures[index], expected) {
-			runner.Logger.Error("parity violates its equation", "shard", runner.state.GetShardID(stored[index]), "first_block", ranges[0].Start)
+			runner.Logger.Error("parity violates its equation", "shard", runner.state.GetShardID(stored[index]),
+				"first_block", ranges[0].Start)
 			findings[stored[index].Number], isViolated = planner.FoundInconsistent, true
 		}
 	}
 	if isViolated {
-		if foreign, err := runner.Verifier.VerifyDataShards(ctx, &runner.state.Volume, ranges); err != nil || len(foreign) > 0 {
+		if foreign, err := runner.Verifier.VerifyDataShards(ctx, &runner.state.Volume, ranges); err != nil ||
+			len(foreign) > 0 {
 			return foreign, err
 		}
 	}

@@ -28,8 +28,8 @@ const (
 	// These timeouts end steps of bounded size that wait for a hung disk on a node that is still up. A build has none.
 	scrubBatchTimeout = 30 * time.Minute
 	CallTimeout       = time.Minute
-	// pendingDeletionTimeout applies to the shards of an operation that has ended early. A repair may be next, and the cause may be
-	// a slow node. The other nodes free their space in time for that repair.
+	// pendingDeletionTimeout applies to the shards of an operation that has ended early. A repair may be next, and the
+	// cause may be a slow node. The other nodes free their space in time for that repair.
 	pendingDeletionTimeout = 2 * time.Second
 )
 
@@ -40,7 +40,8 @@ type stepRunner struct {
 	state       volumemeta.VolumeState
 	environment planner.Environment
 	step        planner.Step
-	// followsBegin is true if the worker's previous step began the operation, so that no other leader has submitted jobs.
+	// followsBegin is true if the worker's previous step began the operation, so that no other leader has submitted
+	// jobs.
 	followsBegin bool
 	// mayHaveJobs is true if jobs of the volume may be running when the step begins.
 	mayHaveJobs bool
@@ -99,7 +100,8 @@ func (runner *stepRunner) runStep(ctx, stepCtx context.Context) error {
 		return err
 	}
 	if hasChanged && runner.step.Action != planner.Build {
-		runner.Logger.Info("volume step done", "volume", volume.ID, "action", runner.step.Action, "class", runner.step.Class)
+		runner.Logger.Info("volume step done", "volume", volume.ID, "action", runner.step.Action, "class",
+			runner.step.Class)
 	}
 	runner.deleteShards(stepCtx, dropped)
 	// A collection ends with this step and must leave no records. Other steps save the commit.
@@ -111,7 +113,8 @@ func (runner *stepRunner) runStep(ctx, stepCtx context.Context) error {
 
 func (runner *stepRunner) recordConversion(transaction *tablet.Transaction, next *volumemeta.Volume) error {
 	state := &runner.state
-	if state.Operation == nil || state.Operation.Profile == state.Profile || next != nil && next.Profile == state.Profile {
+	if state.Operation == nil || state.Operation.Profile == state.Profile ||
+		next != nil && next.Profile == state.Profile {
 		return nil
 	}
 	return volumemeta.RecordConversion(transaction, runner.environment.Map.Wave.ID, state.GetOperationTotals())
@@ -152,11 +155,15 @@ func (runner *stepRunner) performIO(termCtx, ctx context.Context) stepResult {
 
 // callShards calls each of shards concurrently. An answer that reports a failure of the shard's file is
 // a finding. Any other failure leaves the shard unreached, and is returned.
-func (runner *stepRunner) callShards(shards []volumemeta.Shard, call func(index int, location storage.Location) error) (planner.Findings, error) {
+func (runner *stepRunner) callShards(
+	shards []volumemeta.Shard, call func(index int, location storage.Location) error,
+) (planner.Findings, error) {
 	failures := make([]error, len(shards))
 	var calls sync.WaitGroup
 	for index, entry := range shards {
-		calls.Go(func() { failures[index] = call(index, runner.environment.Map.LocateShard(&runner.state.Volume, entry)) })
+		calls.Go(func() {
+			failures[index] = call(index, runner.environment.Map.LocateShard(&runner.state.Volume, entry))
+		})
 	}
 	calls.Wait()
 	findings := planner.Findings{}
@@ -168,7 +175,8 @@ func (runner *stepRunner) callShards(shards []volumemeta.Shard, call func(index 
 			runner.Logger.Warn("shard is damaged", "shard", runner.state.GetShardID(shards[index]), "error", failure)
 			findings[shards[index].Number], failures[index] = planner.FoundIncomplete, nil
 		default:
-			failures[index] = volumeindex.MarkStorageError(fmt.Errorf("node %s: %w", runner.environment.Map.Nodes[shards[index].Node].Name, failure))
+			failures[index] = volumeindex.MarkStorageError(fmt.Errorf("node %s: %w",
+				runner.environment.Map.Nodes[shards[index].Node].Name, failure))
 		}
 	}
 	return findings, errors.Join(failures...)
@@ -181,7 +189,8 @@ func (runner *stepRunner) auditShards(ctx context.Context) (planner.Findings, er
 	expected, err := tablet.View(ctx, runner.Leader, func(reader tablet.Reader) ([]shard.Ranges, error) {
 		if runner.mayHaveJobs {
 			if freed, err := volumemeta.ListFreedRows(reader, runner.state.ID, 1); err != nil || len(freed) > 0 {
-				return nil, cmp.Or(err, errkind.Conflict.Errorf("volume %s has freed a row that its jobs may read", runner.state.ID))
+				return nil, cmp.Or(err, errkind.Conflict.Errorf("volume %s has freed a row that its jobs may read",
+					runner.state.ID))
 			}
 		}
 		return volumemeta.ListExpectedRanges(reader, runner.state.ID, runner.step.Shards)
@@ -199,9 +208,11 @@ func (runner *stepRunner) auditShards(ctx context.Context) (planner.Findings, er
 	}
 	samples := planner.SelectSamples(&runner.state.Volume, required)
 	return runner.callShards(runner.step.Shards, func(index int, location storage.Location) (err error) {
-		isQuarantined, isPending := runner.environment.Map.Restore.IsQuarantined(location.Shard), runner.isPendingShard(runner.step.Shards[index])
+		isQuarantined := runner.environment.Map.Restore.IsQuarantined(location.Shard)
+		isPending := runner.isPendingShard(runner.step.Shards[index])
 		if runner.state.MayBeRewritten() && !isQuarantined && !isPending {
-			if err := runner.Storage.PunchRewritableShard(ctx, location, shard.NewRanges(0, math.MaxInt64).SubtractRanges(expected[index])); err != nil {
+			if err := runner.Storage.PunchRewritableShard(ctx, location,
+				shard.NewRanges(0, math.MaxInt64).SubtractRanges(expected[index])); err != nil {
 				return err
 			}
 		}
@@ -226,13 +237,17 @@ func (runner *stepRunner) isPendingShard(entry volumemeta.Shard) bool {
 	return !slices.Contains(runner.state.ListCommittedShards(), entry)
 }
 
-// trimPendingShard also fences the blocks of the punches that the shard has missed, which a late job may not have written yet.
-func (runner *stepRunner) trimPendingShard(ctx context.Context, location storage.Location, expected shard.Ranges) error {
+// trimPendingShard also fences the blocks of the punches that the shard has missed, which a late job may not have
+// written yet.
+func (runner *stepRunner) trimPendingShard(
+	ctx context.Context, location storage.Location, expected shard.Ranges,
+) error {
 	live, err := runner.listLiveRows(ctx, 0, math.MaxInt64)
 	if err != nil {
 		return err
 	}
-	if err := runner.Storage.PunchPendingShard(ctx, location, shard.NewRanges(0, math.MaxInt64).SubtractRanges(live.Rows.GetRanges())); err != nil {
+	if err := runner.Storage.PunchPendingShard(ctx, location,
+		shard.NewRanges(0, math.MaxInt64).SubtractRanges(live.Rows.GetRanges())); err != nil {
 		return err
 	}
 	return runner.Storage.TrimShard(ctx, location, expected)
@@ -243,7 +258,8 @@ func (runner *stepRunner) trimShards(ctx context.Context) (planner.Findings, err
 	findings, err := runner.auditShards(ctx)
 	for _, entry := range runner.step.Shards {
 		if findings[entry.Number] == planner.FoundIncomplete {
-			err = errors.Join(err, errkind.Corrupt.Errorf("the damaged shard %s cannot be punched", runner.state.GetShardID(entry)))
+			err = errors.Join(err, errkind.Corrupt.Errorf("the damaged shard %s cannot be punched",
+				runner.state.GetShardID(entry)))
 		}
 	}
 	return findings, err
@@ -281,8 +297,8 @@ func (runner *stepRunner) punchFreedRows(ctx context.Context) stepResult {
 	return stepResult{next: planner.ApplyPunch(&runner.state.Volume, findings), punchedRows: rows, err: err}
 }
 
-// deleteShards leaves the files that it cannot delete to FinishDeletions. That includes the quarantined ones, because the
-// sweeps of a release may have passed since the step was decided.
+// deleteShards leaves the files that it cannot delete to FinishDeletions. That includes the quarantined ones, because
+// the sweeps of a release may have passed since the step was decided.
 func (runner *stepRunner) deleteShards(ctx context.Context, shards []volumemeta.Shard) {
 	if len(shards) == 0 {
 		return

@@ -32,7 +32,8 @@ func TestUnconfirmedLeaderDestroysNothing(t *testing.T) {
 	shardservice.Register(endpoint.Server, endpoint.Client, endpoint.Peer.ID, store,
 		shardservice.NewLineageGuard(storage.Lineage{}, func(storage.Lineage) error { return nil }))
 
-	role := erasure.Code{DataSlots: 12, ParitySlots: 3, Basis: erasure.Nested}.ListRoles(erasure.Profile{DataCount: 12, ParityCount: 3})[0]
+	role := erasure.Code{DataSlots: 12, ParitySlots: 3,
+		Basis: erasure.Nested}.ListRoles(erasure.Profile{DataCount: 12, ParityCount: 3})[0]
 	volume := volumemeta.Volume{Shards: []volumemeta.Shard{{Role: role, Node: endpoint.Peer.ID}}, ShardCount: 1}
 	require.NoError(t, tablet.UpdateLocally(t.Context(), c.Leader, "", func(transaction *tablet.Transaction) error {
 		// The record has dropped the shard, so a sweep would delete its file.
@@ -41,23 +42,31 @@ func TestUnconfirmedLeaderDestroysNothing(t *testing.T) {
 		volume.ID = dropped.ID
 		return err
 	}))
-	id, blocks, buffer := volume.GetShardID(volume.Shards[0]), shard.NewRanges(0, 1), make(shard.Buffer, shard.GetBufferSize(1))
+	id := volume.GetShardID(volume.Shards[0])
+	blocks := shard.NewRanges(0, 1)
+	buffer := make(shard.Buffer, shard.GetBufferSize(1))
 	buffer[0] = 1
 	buffer.SetDataTags(id.Volume, id.Role, blocks)
-	require.NoError(t, c.Storage.WriteShards(t.Context(), endpoint.Peer, []shard.ID{id}, blocks, []shard.Buffer{buffer}))
-	node := cluster.Node{NodeInfo: cluster.NodeInfo{ID: endpoint.Peer.ID, Address: endpoint.Peer.Address}, State: cluster.NodeUp}
+	require.NoError(t, c.Storage.WriteShards(t.Context(), endpoint.Peer, []shard.ID{id}, blocks,
+		[]shard.Buffer{buffer}))
+	node := cluster.Node{
+		NodeInfo: cluster.NodeInfo{ID: endpoint.Peer.ID, Address: endpoint.Peer.Address}, State: cluster.NodeUp,
+	}
 	selector := sweeper.NewOrphanSelector(newSweeperDependencies(c))
 	runner := newTestRunner(t, c)
 	runner.state.Volume, runner.step.Shards = volume, volume.Shards
 	runner.environment.Map = new(cluster.Map).ApplyDelta(cluster.Delta{Nodes: []cluster.Node{node}})
 
-	for expectedError, head := range map[error]*storage.Lineage{storage.ErrObsoleteLeader: {Tokens: []uint64{7}}, errkind.Unavailable: nil} {
+	for expectedError, head := range map[error]*storage.Lineage{
+		storage.ErrObsoleteLeader: {Tokens: []uint64{7}}, errkind.Unavailable: nil,
+	} {
 		root.Head.Store(head)
 		_, err = runner.auditShards(t.Context())
 		require.ErrorIs(t, err, expectedError)
 		require.ErrorIs(t, runner.punchFreedRows(t.Context()).err, expectedError)
 		require.ErrorIs(t, runner.buildShards(t.Context(), t.Context()).err, expectedError)
-		_, err = selector.SelectConfirmedOrphans(t.Context(), sweeper.OrphanQuery{Shards: []shard.ID{id}, Nodes: []topology.NodeID{node.ID}})
+		_, err = selector.SelectConfirmedOrphans(t.Context(),
+			sweeper.OrphanQuery{Shards: []shard.ID{id}, Nodes: []topology.NodeID{node.ID}})
 		require.ErrorIs(t, err, expectedError)
 		require.ErrorIs(t, c.Lineage.ExtendLineage(t.Context(), []topology.Peer{{ID: 1}}, nil), expectedError)
 		runner.deleteShards(t.Context(), volume.Shards)
@@ -67,7 +76,9 @@ func TestUnconfirmedLeaderDestroysNothing(t *testing.T) {
 	}
 
 	root.Head.Store(&storage.Lineage{})
-	_, err = selector.SelectConfirmedOrphans(t.Context(), sweeper.OrphanQuery{Shards: []shard.ID{id}, Nodes: []topology.NodeID{node.ID}, RootLineage: storage.Lineage{Tokens: []uint64{9}}})
+	_, err = selector.SelectConfirmedOrphans(t.Context(), sweeper.OrphanQuery{
+		Shards: []shard.ID{id}, Nodes: []topology.NodeID{node.ID}, RootLineage: storage.Lineage{Tokens: []uint64{9}},
+	})
 	require.ErrorIs(t, err, storage.ErrObsoleteLeader, "the sweep of another root")
 
 	root.HasLostMoves.Store(true)
@@ -87,7 +98,8 @@ func TestUnconfirmedLeaderDestroysNothing(t *testing.T) {
 	allocated, err := store.ListAllocatedRanges(id)
 	require.NoError(t, err)
 	require.Equal(t, blocks, allocated)
-	reply, err := selector.SelectConfirmedOrphans(t.Context(), sweeper.OrphanQuery{Shards: []shard.ID{id}, Nodes: []topology.NodeID{node.ID}})
+	reply, err := selector.SelectConfirmedOrphans(t.Context(),
+		sweeper.OrphanQuery{Shards: []shard.ID{id}, Nodes: []topology.NodeID{node.ID}})
 	require.NoError(t, err)
 	require.Empty(t, reply.Orphans)
 
@@ -116,11 +128,14 @@ func newQuarantineFixture(t *testing.T) *quarantineFixture {
 	t.Cleanup(func() { require.NoError(t, store.Close()) })
 	shardservice.Register(endpoint.Server, endpoint.Client, endpoint.Peer.ID, store,
 		shardservice.NewLineageGuard(storage.Lineage{}, func(storage.Lineage) error { return nil }))
-	fixture := &quarantineFixture{Converter: newTestConverter(t, c), orphans: sweeper.NewOrphanSelector(newSweeperDependencies(c)), root: root, store: store, node: cluster.Node{
-		NodeInfo: cluster.NodeInfo{ID: endpoint.Peer.ID, Address: endpoint.Peer.Address, Roles: []config.Role{config.RoleStorage}}, State: cluster.NodeUp,
-	}}
+	fixture := &quarantineFixture{Converter: newTestConverter(t, c),
+		orphans: sweeper.NewOrphanSelector(newSweeperDependencies(c)), root: root, store: store, node: cluster.Node{
+			NodeInfo: cluster.NodeInfo{ID: endpoint.Peer.ID, Address: endpoint.Peer.Address,
+				Roles: []config.Role{config.RoleStorage}}, State: cluster.NodeUp,
+		}}
 
-	role := erasure.Code{DataSlots: 12, ParitySlots: 3, Basis: erasure.Nested}.ListRoles(erasure.Profile{DataCount: 12, ParityCount: 3})[0]
+	role := erasure.Code{DataSlots: 12, ParitySlots: 3,
+		Basis: erasure.Nested}.ListRoles(erasure.Profile{DataCount: 12, ParityCount: 3})[0]
 	volume := volumemeta.Volume{Shards: []volumemeta.Shard{{Role: role, Node: endpoint.Peer.ID}}, ShardCount: 1}
 	require.NoError(t, tablet.UpdateLocally(t.Context(), c.Leader, "", func(transaction *tablet.Transaction) error {
 		_, err := volumemeta.CreateVolume(transaction, 1, 0, &volume, 1)
@@ -130,10 +145,13 @@ func newQuarantineFixture(t *testing.T) *quarantineFixture {
 		return volumemeta.ReadVolumeState(reader, volume.ID)
 	})
 	require.NoError(t, err)
-	id, blocks, buffer := volume.GetShardID(volume.Shards[0]), shard.NewRanges(0, 1), make(shard.Buffer, shard.GetBufferSize(1))
+	id := volume.GetShardID(volume.Shards[0])
+	blocks := shard.NewRanges(0, 1)
+	buffer := make(shard.Buffer, shard.GetBufferSize(1))
 	buffer[0] = 1
 	buffer.SetDataTags(id.Volume, id.Role, blocks)
-	require.NoError(t, c.Storage.WriteShards(t.Context(), endpoint.Peer, []shard.ID{id}, blocks, []shard.Buffer{buffer}))
+	require.NoError(t, c.Storage.WriteShards(t.Context(), endpoint.Peer, []shard.ID{id}, blocks,
+		[]shard.Buffer{buffer}))
 
 	fixture.setRootMap(1, true)
 	clusterMap, err := c.Cluster.SyncMap(t.Context())
@@ -145,7 +163,10 @@ func newQuarantineFixture(t *testing.T) *quarantineFixture {
 func (fixture *quarantineFixture) setRootMap(version uint64, hasQuarantine bool) {
 	fixture.root.Delta.Store(&cluster.Delta{
 		Version: version, Nodes: []cluster.Node{fixture.node},
-		Config: &cluster.Config{FormatVersion: cluster.FormatVersion, Restore: cluster.Restore{HasQuarantine: hasQuarantine, HasLostMoves: hasQuarantine}},
+		Config: &cluster.Config{
+			FormatVersion: cluster.FormatVersion,
+			Restore:       cluster.Restore{HasQuarantine: hasQuarantine, HasLostMoves: hasQuarantine},
+		},
 	})
 }
 
@@ -193,9 +214,11 @@ func TestStepThatOutlastsTheQuarantineLeavesNoFile(t *testing.T) {
 func TestScrubReadsOnlyTheBuiltBlocksOfEachTarget(t *testing.T) {
 	first, second := volumemeta.Shard{Number: 1}, volumemeta.Shard{Number: 2}
 	parts := splitByTargets(shard.NewRanges(0, 10), []planner.ScrubTarget{
-		{Shard: first, Spans: shard.NewRanges(0, 6)}, {Shard: second, Spans: shard.NewRanges(0, 2)}, {Shard: volumemeta.Shard{Number: 3}},
+		{Shard: first, Spans: shard.NewRanges(0, 6)}, {Shard: second, Spans: shard.NewRanges(0, 2)},
+		{Shard: volumemeta.Shard{Number: 3}},
 	})
 	require.Equal(t, []scrubPart{
-		{shard.NewRanges(0, 2), []volumemeta.Shard{first, second}}, {shard.NewRanges(2, 4), []volumemeta.Shard{first}}, {ranges: shard.NewRanges(6, 4)},
+		{shard.NewRanges(0, 2), []volumemeta.Shard{first, second}}, {shard.NewRanges(2, 4), []volumemeta.Shard{first}},
+		{ranges: shard.NewRanges(6, 4)},
 	}, parts)
 }

@@ -34,9 +34,11 @@ func TestReservationEndsOnceItsTargetIsDown(t *testing.T) {
 	root := &controltest.StubRoot{}
 	c, endpoint := controltest.StartConfirmedTerm(t, root)
 	publishState := func(version uint64, state cluster.NodeState) (*cluster.Map, error) {
-		root.Delta.Store(&cluster.Delta{Version: version, Config: &cluster.Config{FormatVersion: cluster.FormatVersion}, Nodes: []cluster.Node{{
-			NodeInfo: cluster.NodeInfo{ID: endpoint.Peer.ID, Address: endpoint.Peer.Address, Roles: []config.Role{config.RoleStorage}}, State: state,
-		}}})
+		root.Delta.Store(&cluster.Delta{Version: version, Config: &cluster.Config{FormatVersion: cluster.FormatVersion},
+			Nodes: []cluster.Node{{
+				NodeInfo: cluster.NodeInfo{ID: endpoint.Peer.ID, Address: endpoint.Peer.Address,
+					Roles: []config.Role{config.RoleStorage}}, State: state,
+			}}})
 		return c.Cluster.SyncMap(t.Context())
 	}
 	clusterMap, err := publishState(1, cluster.NodeUp)
@@ -49,7 +51,9 @@ func TestReservationEndsOnceItsTargetIsDown(t *testing.T) {
 
 	runner := newTestRunner(t, c)
 	runner.environment.Map = clusterMap
-	runner.state.Operation = &volumemeta.Operation{Class: qos.ClassConversion, Pending: []volumemeta.Shard{{Node: endpoint.Peer.ID}}}
+	runner.state.Operation = &volumemeta.Operation{
+		Class: qos.ClassConversion, Pending: []volumemeta.Shard{{Node: endpoint.Peer.ID}},
+	}
 	_, _, err = runner.reserveOrReplaceTargets(t.Context())
 	require.ErrorIs(t, err, context.Canceled)
 }
@@ -64,7 +68,9 @@ func TestRepairReportsATargetThatCannotReachItsSources(t *testing.T) {
 	credentials, layout := rpctest.NewCredentials(t), &storage.BuildLayout{}
 	for _, id := range []topology.NodeID{1, isolatedID} {
 		target := rpctest.StartEndpoint(t, credentials, topology.Peer{ID: id})
-		isolationMethod.Handle(target.Server, func(context.Context, []topology.Peer) (bool, error) { return id == isolatedID, nil })
+		isolationMethod.Handle(target.Server, func(context.Context, []topology.Peer) (bool, error) {
+			return id == isolatedID, nil
+		})
 		layout.Targets = append(layout.Targets, storage.Location{Peer: target.Peer})
 	}
 	leader := rpctest.StartEndpoint(t, credentials, topology.Peer{ID: 3})
@@ -91,7 +97,8 @@ func TestTargetDiskIsSlowOnceHalfOfAllSamplesAre(t *testing.T) {
 	t.Parallel()
 	const fastSampleCount = diskSampleCount + 1
 	credentials := rpctest.NewCredentials(t)
-	target, leader := rpctest.StartEndpoint(t, credentials, topology.Peer{ID: 1}), rpctest.StartEndpoint(t, credentials, topology.Peer{ID: 2})
+	target := rpctest.StartEndpoint(t, credentials, topology.Peer{ID: 1})
+	leader := rpctest.StartEndpoint(t, credentials, topology.Peer{ID: 2})
 	var sampleCount atomic.Int64
 	target.Server.SetDiskStatusSource(func() rpc.DiskStatus {
 		if sampleCount.Add(1) <= fastSampleCount {
@@ -113,7 +120,8 @@ func TestRepairReportsASlowTargetRepeatedly(t *testing.T) {
 	}
 	t.Parallel()
 	credentials := rpctest.NewCredentials(t)
-	target, leader := rpctest.StartEndpoint(t, credentials, topology.Peer{ID: 1}), rpctest.StartEndpoint(t, credentials, topology.Peer{ID: 2})
+	target := rpctest.StartEndpoint(t, credentials, topology.Peer{ID: 1})
+	leader := rpctest.StartEndpoint(t, credentials, topology.Peer{ID: 2})
 	target.Server.SetDiskStatusSource(func() rpc.DiskStatus { return rpc.DiskStatus{Delay: diskSampleInterval} })
 	term := &controltest.Term{Storage: shardclient.New(leader.Client), Cluster: &mapclient.Client{RPC: leader.Client}}
 	current := &volumeBuild{stepRunner: newTestRunner(t, term)}
@@ -150,7 +158,9 @@ func TestRepairReplacesATargetThatStaysUpAndUnreachable(t *testing.T) {
 	require.True(t, state.Operation.IsRepair())
 	target := state.Operation.Pending[0].Node
 	getNextTarget := func(failedNode topology.NodeID, cause error, failureAge time.Duration) topology.NodeID {
-		failure := &volumeindex.StepFailure{Cause: volumeindex.MarkStorageError(cause), Since: time.Now().Add(-failureAge)}
+		failure := &volumeindex.StepFailure{
+			Cause: volumeindex.MarkStorageError(cause), Since: time.Now().Add(-failureAge),
+		}
 		runner := newTestRunner(t, &controltest.Term{})
 		runner.state, runner.environment = state, environment
 		runner.Index.Backoffs.SetBackoff(state.ID, time.Second, environment.Map, failure)
@@ -165,5 +175,6 @@ func TestRepairReplacesATargetThatStaysUpAndUnreachable(t *testing.T) {
 		return node.ID != target && !slices.Contains(state.ListSlotNodes(), node.ID)
 	})...)
 	environment.Map.Policies, environment.Map.Settings.DefaultProfile = nil, state.Profile
-	require.Equal(t, target, getNextTarget(target, health.ErrUnreachable, volumeindex.PersistentFailureDuration), "no other node can take the slot")
+	require.Equal(t, target, getNextTarget(target, health.ErrUnreachable, volumeindex.PersistentFailureDuration),
+		"no other node can take the slot")
 }

@@ -36,7 +36,8 @@ func newWorkerTable(shares *workload.Shares, backoffs *volumeindex.BackoffTable)
 	}
 }
 
-// beginStep records the step that a worker is about to run, which cancel interrupts. followsBegin is that of stepRunner.
+// beginStep records the step that a worker is about to run, which cancel interrupts. followsBegin is that of
+// stepRunner.
 func (workers *workerTable) beginStep(
 	running *worker, state volumemeta.VolumeState, step planner.Step, decidedIn *cluster.Map, cancel context.CancelFunc,
 ) (followsBegin bool) {
@@ -92,7 +93,8 @@ func selectPool(step planner.Step, clusterMap *cluster.Map) workerPool {
 type worker struct {
 	workerPool
 	startedAt time.Time
-	// isSalvaging means that the worker began to repair a volume that may have undecodable blocks. Finding those takes long.
+	// isSalvaging means that the worker began to repair a volume that may have undecodable blocks. Finding those takes
+	// long.
 	isSalvaging bool
 	// cancelStep, if not nil, interrupts the step that is running, which was decided for state in decidedIn.
 	cancelStep context.CancelFunc
@@ -101,8 +103,8 @@ type worker struct {
 	decidedIn  *cluster.Map
 }
 
-// interruptStaleSteps cancels the steps that may be waiting for a node that has gone down. A build follows the map itself
-// once it has its leases, and is cancelled only if its operation ends.
+// interruptStaleSteps cancels the steps that may be waiting for a node that has gone down. A build follows the map
+// itself once it has its leases, and is cancelled only if its operation ends.
 func (workers *workerTable) interruptStaleSteps(environment planner.Environment) {
 	clusterMap := environment.Map
 	workers.mutex.Lock()
@@ -112,20 +114,26 @@ func (workers *workerTable) interruptStaleSteps(environment planner.Environment)
 			continue
 		}
 		hasNodeFailed := slices.ContainsFunc(running.state.ListAllShards(), func(entry volumemeta.Shard) bool {
-			return running.decidedIn.Nodes[entry.Node].GetShardState() == cluster.NodeUp && clusterMap.Nodes[entry.Node].GetShardState() != cluster.NodeUp
+			return running.decidedIn.Nodes[entry.Node].GetShardState() == cluster.NodeUp &&
+				clusterMap.Nodes[entry.Node].GetShardState() != cluster.NodeUp
 		})
-		if hasNodeFailed && (running.step.Action != planner.Build || planner.Decide(running.state, environment).Action == planner.Abort) {
+		if hasNodeFailed && (running.step.Action != planner.Build ||
+			planner.Decide(running.state, environment).Action == planner.Abort) {
 			running.cancelStep()
 		}
 	}
 }
 
 // decideWorkerStep is planner.Decide for a volume that has a worker.
-func (workers *workerTable) decideWorkerStep(state volumemeta.VolumeState, environment planner.Environment) planner.Step {
+func (workers *workerTable) decideWorkerStep(
+	state volumemeta.VolumeState, environment planner.Environment,
+) planner.Step {
 	step := planner.Decide(state, environment)
 	workers.mutex.Lock()
 	defer workers.mutex.Unlock()
-	if running := workers.running[state.ID]; running != nil && running.class == qos.ClassScrub || canStartScrub(workers.countPoolWorkersLocked(), environment.Map) {
+	running := workers.running[state.ID]
+	if running != nil && running.class == qos.ClassScrub ||
+		canStartScrub(workers.countPoolWorkersLocked(), environment.Map) {
 		return planner.PreferRequestedScrub(state, environment, step)
 	}
 	return step
@@ -140,7 +148,8 @@ func (workers *workerTable) countPoolWorkersLocked() map[workerPool]int {
 }
 
 func canStartScrub(workerCounts map[workerPool]int, clusterMap *cluster.Map) bool {
-	return workerCounts[workerPool{class: qos.ClassRepair}] == 0 && workerCounts[workerPool{class: qos.ClassScrub}] < workload.GetEqualWorkerLimit(clusterMap, qos.ClassScrub)
+	return workerCounts[workerPool{class: qos.ClassRepair}] == 0 &&
+		workerCounts[workerPool{class: qos.ClassScrub}] < workload.GetEqualWorkerLimit(clusterMap, qos.ClassScrub)
 }
 
 // countWorkers returns the number of volumes on which class is working.
@@ -176,8 +185,8 @@ func (workers *workerTable) countConvertingVolumes(view *volumeindex.View, clust
 	return volumeCounts
 }
 
-// listRunnable returns the volumes that have a step to run, or may have jobs to stop: by class, the most endangered first, and then those
-// with an operation in progress, so that started work finishes first.
+// listRunnable returns the volumes that have a step to run, or may have jobs to stop: by class, the most endangered
+// first, and then those with an operation in progress, so that started work finishes first.
 func listRunnable(view *volumeindex.View) (runnable []*volumeindex.Entry) {
 	for _, entry := range view.Entries {
 		if entry.Step.Action != planner.Wait || hasUnfinishedBuild(&entry.State) {
@@ -191,7 +200,8 @@ func listRunnable(view *volumeindex.View) (runnable []*volumeindex.Entry) {
 		return 0
 	}
 	slices.SortFunc(runnable, func(a, b *volumeindex.Entry) int {
-		return cmp.Or(cmp.Compare(a.Step.Class, b.Step.Class), cmp.Compare(a.GetFaultTolerance(), b.GetFaultTolerance()),
+		return cmp.Or(cmp.Compare(a.Step.Class, b.Step.Class),
+			cmp.Compare(a.GetFaultTolerance(), b.GetFaultTolerance()),
 			cmp.Compare(getStartRank(a), getStartRank(b)), cmp.Compare(a.State.ID, b.State.ID))
 	})
 	return runnable
@@ -227,13 +237,17 @@ func (workers *workerTable) addWorkers(view *volumeindex.View, startWorker func(
 		}
 		id, class := entry.State.ID, step.Class
 		canScrubWait := class == qos.ClassScrub && !planner.IsScrubOverdue(&entry.State.Volume, view.Environment)
-		yieldsToRepair := canScrubWait && workerCounts[workerPool{class: qos.ClassRepair}] > 0 || workers.mustYield(step)
-		workerLimit := congestions[pool].extendLimit(workers.shares.GetClassLimit(clusterMap, class), &entry.State.Volume)
-		if workerCounts[pool] >= workerLimit || yieldsToRepair || workers.running[id] != nil || !workers.backoffs.IsDue(id, clusterMap, class) {
+		yieldsToRepair := canScrubWait && workerCounts[workerPool{class: qos.ClassRepair}] > 0 ||
+			workers.mustYield(step)
+		workerLimit := congestions[pool].extendLimit(workers.shares.GetClassLimit(clusterMap, class),
+			&entry.State.Volume)
+		if workerCounts[pool] >= workerLimit || yieldsToRepair || workers.running[id] != nil ||
+			!workers.backoffs.IsDue(id, clusterMap, class) {
 			continue
 		}
 		started := &worker{workerPool: pool, startedAt: time.Now()}
-		started.isSalvaging = pool == workerPool{class: qos.ClassRepair} && (entry.GetFaultTolerance() < 0 || step.Action == planner.Decode)
+		started.isSalvaging = pool == workerPool{class: qos.ClassRepair} &&
+			(entry.GetFaultTolerance() < 0 || step.Action == planner.Decode)
 		if started.isSalvaging {
 			// Half of the workers remain for the volumes that a repair is certain to save.
 			salvagingCount++
@@ -268,8 +282,11 @@ func (workers *workerTable) mayHaveJobsLocked(state *volumemeta.VolumeState) boo
 	return hasUnfinishedBuild(state) && !workers.stoppedBuilds[state.ID]
 }
 
-// selectStepLocked returns step, or the collection that has to precede it, and its pool. A collection waits for no build's worker.
-func (workers *workerTable) selectStepLocked(state *volumemeta.VolumeState, step planner.Step, clusterMap *cluster.Map) (planner.Step, workerPool) {
+// selectStepLocked returns step, or the collection that has to precede it, and its pool. A collection waits for no
+// build's worker.
+func (workers *workerTable) selectStepLocked(
+	state *volumemeta.VolumeState, step planner.Step, clusterMap *cluster.Map,
+) (planner.Step, workerPool) {
 	if workers.mayHaveJobsLocked(state) && requiresStoppedJobs(state, step) {
 		class := state.Operation.Class
 		return planner.Step{Action: planner.Build, Class: class}, workerPool{class: class, isPunch: true}
@@ -278,7 +295,9 @@ func (workers *workerTable) selectStepLocked(state *volumemeta.VolumeState, step
 }
 
 // decideStep returns the next step of a worker, its pool, and whether jobs may be running meanwhile.
-func (workers *workerTable) decideStep(state *volumemeta.VolumeState, environment planner.Environment) (step planner.Step, pool workerPool, mayHaveJobs bool) {
+func (workers *workerTable) decideStep(
+	state *volumemeta.VolumeState, environment planner.Environment,
+) (step planner.Step, pool workerPool, mayHaveJobs bool) {
 	step = workers.decideWorkerStep(*state, environment)
 	workers.mutex.Lock()
 	defer workers.mutex.Unlock()
@@ -297,8 +316,9 @@ const (
 	maxOverflowFactor = 4
 )
 
-// congestion describes the workers of one pool that a slow node may be holding. Workers on such a node outlast the others,
-// so they accumulate until they fill the pool. They therefore count only against the volumes that share their nodes.
+// congestion describes the workers of one pool that a slow node may be holding. Workers on such a node outlast the
+// others, so they accumulate until they fill the pool. They therefore count only against the volumes that share their
+// nodes.
 type congestion struct {
 	// nodes holds the nodes that are up, and whose workers of minCongestedAge take more than half of the pool.
 	nodes map[topology.NodeID]bool
@@ -310,7 +330,8 @@ type congestion struct {
 func (workers *workerTable) findCongestionLocked(pool workerPool, clusterMap *cluster.Map) congestion {
 	found, workerCounts := congestion{nodes: map[topology.NodeID]bool{}}, map[topology.NodeID]int{}
 	for _, running := range workers.running {
-		if running.workerPool != pool || pool.class == qos.ClassScrub || time.Since(running.startedAt) < minCongestedAge {
+		if running.workerPool != pool || pool.class == qos.ClassScrub ||
+			time.Since(running.startedAt) < minCongestedAge {
 			continue
 		}
 		var counted []topology.NodeID
@@ -335,7 +356,9 @@ func (workers *workerTable) findCongestionLocked(pool workerPool, clusterMap *cl
 }
 
 func (found congestion) affectsVolume(volume *volumemeta.Volume) bool {
-	return len(found.nodes) > 0 && volume.ContainsShard(func(entry volumemeta.Shard) bool { return found.nodes[entry.Node] })
+	return len(found.nodes) > 0 && volume.ContainsShard(func(entry volumemeta.Shard) bool {
+		return found.nodes[entry.Node]
+	})
 }
 
 // extendLimit returns the number of running workers below which the pool takes volume.

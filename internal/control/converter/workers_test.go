@@ -33,11 +33,15 @@ func TestJobsAreStoppedOnceBeforeEachStepThatNeedsIt(t *testing.T) {
 		action           planner.Action
 		expectCollection bool
 	}{
-		"punch": {func(state *volumemeta.VolumeState, _ *cluster.Map) { state.HasFreedRows = true }, planner.Punch, true},
+		"punch": {func(state *volumemeta.VolumeState, _ *cluster.Map) {
+			state.HasFreedRows = true
+		}, planner.Punch, true},
 		"deletion": {func(state *volumemeta.VolumeState, _ *cluster.Map) {
 			state.HasFreedRows, state.Usage = true, volumemeta.Usage{}
 		}, planner.Delete, true},
-		"pause":                    {func(_ *volumemeta.VolumeState, clusterMap *cluster.Map) { clusterMap.Wave.State = cluster.WavePaused }, planner.Wait, true},
+		"pause": {func(_ *volumemeta.VolumeState, clusterMap *cluster.Map) {
+			clusterMap.Wave.State = cluster.WavePaused
+		}, planner.Wait, true},
 		"audit that trims nothing": {restartSource, planner.Audit, false},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -78,7 +82,8 @@ func TestWorkersOnASlowNodeBlockNoOtherRepair(t *testing.T) {
 		const volumeCount = 40
 		index := newTestView(2*controltest.RackCount*controltest.CohortCount, volumeCount)
 		index.Environment.Map.Settings.TabletCount = 100
-		// The first half of the volumes have the nodes of one volume of cohort 0, and the others those of one of cohort 1.
+		// The first half of the volumes have the nodes of one volume of cohort 0, and the others those of one of cohort
+		// 1.
 		slowShards, otherShards := index.Entries[0].State.Shards, index.Entries[1].State.Shards
 		for id, entry := range index.Entries {
 			entry.State.Shards = otherShards
@@ -178,7 +183,8 @@ func newTestWorkers() *workerTable {
 // newTestConverter has an index only for its backoffs, unless term has a leader.
 func newTestConverter(t *testing.T, term *controltest.Term) *Converter {
 	return New(Dependencies{
-		Leader: term.Leader, Cluster: term.Cluster, Storage: term.Storage, Lineage: term.Lineage, Logger: slog.Default(),
+		Leader: term.Leader, Cluster: term.Cluster, Storage: term.Storage, Lineage: term.Lineage,
+		Logger: slog.Default(),
 		Limits: NewProcessLimits(controltest.NewBudget(), 1), Shares: workload.NewShares(),
 		Index:     volumeindex.New(t.Context(), term.Leader, term.Cluster, controltest.NewBudget()),
 		Deletions: sweeper.NewDeletionTracker(newSweeperDependencies(term)),
@@ -187,7 +193,8 @@ func newTestConverter(t *testing.T, term *controltest.Term) *Converter {
 
 func newSweeperDependencies(term *controltest.Term) sweeper.Dependencies {
 	return sweeper.Dependencies{
-		Leader: term.Leader, Cluster: term.Cluster, Storage: term.Storage, Lineage: term.Lineage, Budget: controltest.NewBudget(),
+		Leader: term.Leader, Cluster: term.Cluster, Storage: term.Storage, Lineage: term.Lineage,
+		Budget: controltest.NewBudget(),
 	}
 }
 
@@ -198,7 +205,8 @@ func newTestRunner(t *testing.T, term *controltest.Term) *stepRunner {
 
 func TestMostEndangeredVolumesAreRepairedFirst(t *testing.T) {
 	index := newTestView(3*controltest.RackCount, 100)
-	index.UpdateDecisions(controltest.NewRackEnvironment(controltest.NewRackEnvironment(index.Environment, "0", cluster.NodeLost), "1", cluster.NodeLost), nil)
+	index.UpdateDecisions(controltest.NewRackEnvironment(controltest.NewRackEnvironment(index.Environment, "0",
+		cluster.NodeLost), "1", cluster.NodeLost), nil)
 	var tolerances []int
 	for _, entry := range listRunnable(index) {
 		require.Equal(t, qos.ClassRepair, entry.Step.Class)

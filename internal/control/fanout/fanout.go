@@ -22,7 +22,9 @@ const (
 )
 
 // RunOnNodes runs task for each of peers until NodeTaskTimeout, or until that node is down.
-func RunOnNodes(ctx context.Context, client *mapclient.Client, peers []topology.Peer, task func(context.Context, topology.Peer)) {
+func RunOnNodes(
+	ctx context.Context, client *mapclient.Client, peers []topology.Peer, task func(context.Context, topology.Peer),
+) {
 	var tasks errgroup.Group
 	tasks.SetLimit(nodeConcurrency)
 	for _, peer := range peers {
@@ -40,7 +42,8 @@ func RunOnNodes(ctx context.Context, client *mapclient.Client, peers []topology.
 
 // CallTablets calls method on all object tablets, and add on one response at a time.
 func CallTablets[Request, Response any](
-	ctx context.Context, client *mapclient.Client, clusterMap *cluster.Map, method tablet.Method[Request, Response], request Request, add func(Response),
+	ctx context.Context, client *mapclient.Client, clusterMap *cluster.Map, method tablet.Method[Request, Response],
+	request Request, add func(Response),
 ) error {
 	var mutex sync.Mutex
 	var calls errgroup.Group

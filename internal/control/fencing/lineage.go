@@ -38,11 +38,12 @@ func (record lineageRecord) hasMembership(members, desiredMembers []topology.Pee
 	return slices.Equal(record.Members, members) && slices.Equal(record.DesiredMembers, desiredMembers)
 }
 
-// ConfirmLineages is a method of the root. It accepts each lineage that extends the last one that it has accepted for the
-// same tablet, and remembers its head.
+// ConfirmLineages is a method of the root. It accepts each lineage that extends the last one that it has accepted for
+// the same tablet, and remembers its head.
 const ConfirmLineages tablet.Method[[]LineageClaim, LineageConfirmation] = "coordinator.ConfirmLineages"
 
-// ReportRegression is a method of the root, for a tablet that lacks moves which the root has accepted. It quarantines all shard files.
+// ReportRegression is a method of the root, for a tablet that lacks moves which the root has accepted. It quarantines
+// all shard files.
 const ReportRegression tablet.Method[LineageClaim, metadata.Empty] = "coordinator.ReportRegression"
 
 // LineageClaim is a leader's claim that its group is the real one of a tablet.
@@ -95,15 +96,17 @@ func ReadMovedRows(reader tablet.Reader) (packedBytes, compactedBytes int64, err
 	return tablet.DecodeCounter(packed), tablet.DecodeCounter(compacted), errors.Join(packedErr, compactedErr)
 }
 
-// RecordReplacedDataShards belongs in the transaction that swaps the record of state for next, which may be nil. It omits parity:
-// a record that has lost only changes of parity still lists every data shard, from which a repair rebuilds its parity.
+// RecordReplacedDataShards belongs in the transaction that swaps the record of state for next, which may be nil. It
+// omits parity: a record that has lost only changes of parity still lists every data shard, from which a repair
+// rebuilds its parity.
 func RecordReplacedDataShards(transaction *tablet.Transaction, state *volumemeta.VolumeState, next *volumemeta.Volume) {
 	if next == nil {
 		return
 	}
 	var byteCount int64
 	for _, entry := range next.Shards {
-		if entry.Role.IsData() && !slices.ContainsFunc(state.Shards, func(previous volumemeta.Shard) bool { return previous.Number == entry.Number }) {
+		if entry.Role.IsData() && !slices.ContainsFunc(state.Shards,
+			func(previous volumemeta.Shard) bool { return previous.Number == entry.Number }) {
 			byteCount += state.Usage.GetStoredBytes(entry.Role)
 		}
 	}
@@ -132,8 +135,8 @@ func (confirmer *Confirmer) NewKeeper(leader *tablet.Leader) *Keeper {
 //
 // A linearizable read shows only that a quorum of the members that the leader knows agrees, and former members can form
 // such a quorum. So each destructive call follows three steps in this order: the read or commit that justifies it, a
-// confirmation by the root, and the storage node's check of that root. What the real group has committed as dead stays dead
-// until a restore, so a confirmed call is harmless however late it arrives.
+// confirmation by the root, and the storage node's check of that root. What the real group has committed as dead stays
+// dead until a restore, so a confirmed call is harmless however late it arrives.
 type Keeper struct {
 	confirmer *Confirmer
 	leader    *tablet.Leader
@@ -148,7 +151,9 @@ type Keeper struct {
 // LoadLineage precedes the other methods, and fails if the group has been superseded. If the group has lost moves,
 // it returns once the cached map has their quarantine.
 func (keeper *Keeper) LoadLineage(ctx context.Context, epoch volumemeta.RestoreEpoch) error {
-	lineage, err := tablet.View(ctx, keeper.leader, func(reader tablet.Reader) (storage.Lineage, error) { return ReadLineage(reader, epoch) })
+	lineage, err := tablet.View(ctx, keeper.leader, func(reader tablet.Reader) (storage.Lineage, error) {
+		return ReadLineage(reader, epoch)
+	})
 	if err != nil {
 		return err
 	}
@@ -165,7 +170,8 @@ func (keeper *Keeper) LoadLineage(ctx context.Context, epoch volumemeta.RestoreE
 	if err := keeper.refreshLineage(ctx); err != nil {
 		return err
 	}
-	if _, err := ReportRegression.Call(ctx, client.Router, metadata.RootTablet, LineageClaim{keeper.leader.GetID(), *keeper.lineage.Load()}); err != nil {
+	if _, err := ReportRegression.Call(ctx, client.Router, metadata.RootTablet,
+		LineageClaim{keeper.leader.GetID(), *keeper.lineage.Load()}); err != nil {
 		return err
 	}
 	_, err = client.SyncMap(ctx)
@@ -175,13 +181,16 @@ func (keeper *Keeper) LoadLineage(ctx context.Context, epoch volumemeta.RestoreE
 // refreshLineage adds to lineage all that was committed before the call.
 func (keeper *Keeper) refreshLineage(ctx context.Context) error {
 	epoch := volumemeta.RestoreEpoch(keeper.lineage.Load().RestoreEpoch)
-	lineage, err := tablet.View(ctx, keeper.leader, func(reader tablet.Reader) (storage.Lineage, error) { return ReadLineage(reader, epoch) })
+	lineage, err := tablet.View(ctx, keeper.leader, func(reader tablet.Reader) (storage.Lineage, error) {
+		return ReadLineage(reader, epoch)
+	})
 	if err != nil {
 		return err
 	}
 	keeper.refreshMutex.Lock()
 	defer keeper.refreshMutex.Unlock()
-	if known := keeper.lineage.Load(); len(lineage.Tokens) > len(known.Tokens) || lineage.MovedBytes > known.MovedBytes {
+	known := keeper.lineage.Load()
+	if len(lineage.Tokens) > len(known.Tokens) || lineage.MovedBytes > known.MovedBytes {
 		keeper.lineage.Store(&lineage)
 	}
 	return nil
@@ -193,15 +202,18 @@ func (keeper *Keeper) ExtendLineage(ctx context.Context, members, desiredMembers
 	if keeper.confirmed.hasMembership(members, desiredMembers) {
 		return nil
 	}
-	record, err := tablet.Update(ctx, keeper.leader, tablet.RequestID{}, "", func(transaction *tablet.Transaction) (lineageRecord, error) {
-		record, _, err := lineageTable.Get(transaction, nil)
-		if err != nil || record.hasMembership(members, desiredMembers) {
-			return record, err
-		}
-		record = lineageRecord{Tokens: append(record.Tokens, rand.Uint64()), Members: members, DesiredMembers: desiredMembers}
-		lineageTable.Put(transaction, nil, record)
-		return record, nil
-	})
+	record, err := tablet.Update(ctx, keeper.leader, tablet.RequestID{}, "",
+		func(transaction *tablet.Transaction) (lineageRecord, error) {
+			record, _, err := lineageTable.Get(transaction, nil)
+			if err != nil || record.hasMembership(members, desiredMembers) {
+				return record, err
+			}
+			record = lineageRecord{
+				Tokens: append(record.Tokens, rand.Uint64()), Members: members, DesiredMembers: desiredMembers,
+			}
+			lineageTable.Put(transaction, nil, record)
+			return record, nil
+		})
 	if err != nil {
 		return err
 	}
@@ -212,7 +224,8 @@ func (keeper *Keeper) ExtendLineage(ctx context.Context, members, desiredMembers
 	return nil
 }
 
-// ChangeMembers follows the change with its second token at once. Until the root has that, it accepts a group of disks that were copied during the change.
+// ChangeMembers follows the change with its second token at once. Until the root has that, it accepts a group of disks
+// that were copied during the change.
 func (keeper *Keeper) ChangeMembers(ctx context.Context, desiredMembers []topology.Peer) error {
 	if err := keeper.leader.ChangeMembers(ctx, desiredMembers); err != nil {
 		return err
@@ -220,7 +233,8 @@ func (keeper *Keeper) ChangeMembers(ctx context.Context, desiredMembers []topolo
 	return keeper.ExtendLineage(ctx, desiredMembers, desiredMembers)
 }
 
-// ConfirmLineage returns the lineage of the root, which has accepted this group's as it was when the call began, or later.
+// ConfirmLineage returns the lineage of the root, which has accepted this group's as it was when the call began, or
+// later.
 func (keeper *Keeper) ConfirmLineage(ctx context.Context) (storage.Lineage, error) {
 	confirmation, err := keeper.submitCurrentClaim(ctx)
 	return confirmation.RootLineage, err
@@ -236,26 +250,29 @@ func (keeper *Keeper) submitCurrentClaim(ctx context.Context) (LineageConfirmati
 // submitClaim fails unless the root accepts lineage. The leaders of a process share one call at a time.
 func (keeper *Keeper) submitClaim(ctx context.Context) (LineageConfirmation, error) {
 	id, client := keeper.leader.GetID(), keeper.confirmer.cluster
-	confirmation, err := keeper.confirmer.claims.SubmitRequest(ctx, keeper, func(ctx context.Context, keepers []*Keeper) (LineageConfirmation, error) {
-		var claims []LineageClaim
-		for index, member := range keepers {
-			if !slices.Contains(keepers[:index], member) {
-				claims = append(claims, LineageClaim{member.leader.GetID(), *member.lineage.Load()})
+	confirmation, err := keeper.confirmer.claims.SubmitRequest(ctx, keeper,
+		func(ctx context.Context, keepers []*Keeper) (LineageConfirmation, error) {
+			var claims []LineageClaim
+			for index, member := range keepers {
+				if !slices.Contains(keepers[:index], member) {
+					claims = append(claims, LineageClaim{member.leader.GetID(), *member.lineage.Load()})
+				}
 			}
-		}
-		return ConfirmLineages.Call(ctx, client.Router, metadata.RootTablet, claims)
-	})
+			return ConfirmLineages.Call(ctx, client.Router, metadata.RootTablet, claims)
+		})
 	if err != nil {
 		return LineageConfirmation{}, err
 	}
 	if lineage, head := keeper.lineage.Load(), confirmation.Heads[id]; !lineage.Extends(head) {
 		return LineageConfirmation{}, storage.ErrObsoleteLeader.Errorf(
-			"this group of tablet %d has lineage head %x, which does not extend the head %x that the root has accepted", id, lineage.GetHead(), head)
+			"this group of tablet %d has lineage head %x, which does not extend the head %x that the root has accepted",
+			id, lineage.GetHead(), head)
 	}
 	return confirmation, nil
 }
 
-// AuthorizeCalls returns the context for the storage calls that follow from what the leader has read or committed so far.
+// AuthorizeCalls returns the context for the storage calls that follow from what the leader has read or committed so
+// far.
 func (keeper *Keeper) AuthorizeCalls(ctx context.Context) (context.Context, error) {
 	rootLineage, err := keeper.ConfirmLineage(ctx)
 	if err != nil {
@@ -264,15 +281,16 @@ func (keeper *Keeper) AuthorizeCalls(ctx context.Context) (context.Context, erro
 	return storage.WithRootLineage(ctx, rootLineage), nil
 }
 
-// AuthorizeRemovals is AuthorizeCalls for the punches and deletions that clusterMap permits. It fails if the root has since
-// quarantined the files for lost moves.
+// AuthorizeRemovals is AuthorizeCalls for the punches and deletions that clusterMap permits. It fails if the root has
+// since quarantined the files for lost moves.
 func (keeper *Keeper) AuthorizeRemovals(ctx context.Context, clusterMap *cluster.Map) (context.Context, error) {
 	confirmation, err := keeper.submitCurrentClaim(ctx)
 	if err != nil {
 		return nil, err
 	}
 	if confirmation.HasLostMoves && !clusterMap.Restore.HasLostMoves {
-		return nil, errkind.Conflict.Errorf("the shard files have been quarantined since map version %d", clusterMap.Version)
+		return nil, errkind.Conflict.Errorf("the shard files have been quarantined since map version %d",
+			clusterMap.Version)
 	}
 	return storage.WithRootLineage(ctx, confirmation.RootLineage), nil
 }

@@ -16,7 +16,9 @@ func TestLineageGrowsOnlyWithTheMembership(t *testing.T) {
 	root := &controltest.StubRoot{}
 	c, _ := controltest.StartConfirmedTerm(t, root)
 	before, after := []topology.Peer{{ID: 1}}, []topology.Peer{{ID: 2}}
-	for _, step := range [][2][]topology.Peer{{before, before}, {before, before}, {before, after}, {before, after}, {after, after}} {
+	for _, step := range [][2][]topology.Peer{
+		{before, before}, {before, before}, {before, after}, {before, after}, {after, after},
+	} {
 		require.NoError(t, c.Lineage.ExtendLineage(t.Context(), step[0], step[1]))
 	}
 	require.Len(t, readTestLineage(t, c.Leader).Tokens, 3)

@@ -33,7 +33,9 @@ const maxProbedObjects = 8
 const maxForeignContentCount = 4096
 
 // CheckDamage serves reporting.CheckDamage.
-func (inspector *Inspector) CheckDamage(ctx context.Context, filter reporting.DamageFilter) (reporting.DamagedTablet, error) {
+func (inspector *Inspector) CheckDamage(
+	ctx context.Context, filter reporting.DamageFilter,
+) (reporting.DamagedTablet, error) {
 	scan, err := inspector.newDamageScan(ctx, filter)
 	if err != nil || len(scan.volumes) == 0 {
 		return reporting.DamagedTablet{}, err
@@ -43,7 +45,9 @@ func (inspector *Inspector) CheckDamage(ctx context.Context, filter reporting.Da
 }
 
 // ListDamagedObjects serves reporting.ListDamagedObjects.
-func (inspector *Inspector) ListDamagedObjects(ctx context.Context, query reporting.DamageQuery) (reporting.DamagePage, error) {
+func (inspector *Inspector) ListDamagedObjects(
+	ctx context.Context, query reporting.DamageQuery,
+) (reporting.DamagePage, error) {
 	scan, err := inspector.newDamageScan(ctx, query.DamageFilter)
 	if err != nil {
 		return reporting.DamagePage{}, err
@@ -73,7 +77,9 @@ func (inspector *Inspector) ListDamagedObjects(ctx context.Context, query report
 }
 
 // AssessContents serves reporting.AssessContents.
-func (inspector *Inspector) AssessContents(ctx context.Context, request reporting.AssessmentRequest) ([]reporting.DamagedObject, error) {
+func (inspector *Inspector) AssessContents(
+	ctx context.Context, request reporting.AssessmentRequest,
+) ([]reporting.DamagedObject, error) {
 	scan, err := inspector.newDamageScan(ctx, request.DamageFilter)
 	if err != nil {
 		return nil, err
@@ -134,18 +140,20 @@ func (inspector *Inspector) newDamageScan(ctx context.Context, filter reporting.
 	scan := &damageScan{filter: filter, volumes: map[shard.VolumeID]*volumemeta.Volume{}}
 	unresponsive := newNodeSet(filter.SilentNodes...)
 	isUnresponsive := func(entry volumemeta.Shard) bool { return unresponsive[entry.Node] }
-	err := inspector.Index.VisitVolumes(ctx, filter.MapVersion, func(entry *volumeindex.Entry, environment planner.Environment) {
-		scan.clusterMap = environment.Map
-		maxTolerance := entry.State.Profile.ParityCount - 1
-		if filter.MinCondition > redundancy.Degraded {
-			maxTolerance = -1
-		}
-		hasLostBlocks := entry.State.HasLostRows || len(entry.State.UndecodableBlocks) > 0
-		isDamaged := entry.GetFaultTolerance() <= maxTolerance || hasLostBlocks || entry.State.ContainsShard(isUnresponsive)
-		if isDamaged && entry.State.Usage.LogicalBytes > 0 {
-			scan.volumes[entry.State.ID] = new(entry.State.Volume)
-		}
-	})
+	err := inspector.Index.VisitVolumes(ctx, filter.MapVersion,
+		func(entry *volumeindex.Entry, environment planner.Environment) {
+			scan.clusterMap = environment.Map
+			maxTolerance := entry.State.Profile.ParityCount - 1
+			if filter.MinCondition > redundancy.Degraded {
+				maxTolerance = -1
+			}
+			hasLostBlocks := entry.State.HasLostRows || len(entry.State.UndecodableBlocks) > 0
+			isDamaged := entry.GetFaultTolerance() <= maxTolerance || hasLostBlocks ||
+				entry.State.ContainsShard(isUnresponsive)
+			if isDamaged && entry.State.Usage.LogicalBytes > 0 {
+				scan.volumes[entry.State.ID] = new(entry.State.Volume)
+			}
+		})
 	if len(scan.volumes) > 0 {
 		scan.clusterMap = scan.clusterMap.PreviewUnresponsiveNodes(filter.SilentNodes)
 	}
@@ -169,7 +177,8 @@ func (scan *damageScan) scanKeys(reader tablet.Reader, query reporting.DamageQue
 			if err != nil {
 				return false, err
 			}
-			if content.health.Condition >= max(query.MinCondition, redundancy.Degraded) || content.unprobedExtents != nil {
+			if content.health.Condition >= max(query.MinCondition, redundancy.Degraded) ||
+				content.unprobedExtents != nil {
 				scan.contents = append(scan.contents, content)
 				localCount++
 			}
@@ -196,7 +205,8 @@ func (scan *damageScan) assessContent(
 		if volume.HasUndecodableBlock(piece.Extent) {
 			content.unprobedExtents = append(content.unprobedExtents, piece.Extent)
 		} else {
-			content.health = redundancy.CombineHealth(content.health, redundancy.GetRowHealth(scan.clusterMap, volume, piece.Extent))
+			content.health = redundancy.CombineHealth(content.health,
+				redundancy.GetRowHealth(scan.clusterMap, volume, piece.Extent))
 		}
 		return err
 	})
@@ -251,7 +261,8 @@ func (scan *damageScan) assessForeignContents(ctx context.Context, router *routi
 // probeExtent reads an extent that touches an undecodable block from the nodes that are up or excluded. If one of
 // those does not answer this leader, a failure is only cluster.Unverified, because a gateway may reach that node.
 func probeExtent(
-	ctx context.Context, client *shardclient.Client, clusterMap *cluster.Map, volume *volumemeta.Volume, extent shard.Extent,
+	ctx context.Context, client *shardclient.Client, clusterMap *cluster.Map, volume *volumemeta.Volume,
+	extent shard.Extent,
 ) redundancy.Health {
 	isSkipped := func(source storage.Location) bool { return !clusterMap.Nodes[source.Peer.ID].MayAnswerReads() }
 	data, err := client.ReadExtent(qos.WithClass(ctx, qos.ClassClient), shardclient.ExtentRequest{
@@ -270,9 +281,11 @@ func probeExtent(
 // memberProbeTimeout bounds the wait of a client's request for the read of one packed extent.
 const memberProbeTimeout = 2 * time.Second
 
-// CheckExtentLoss is the metadata.UnreadableExtentCheck of clusterMap. The record does not say which chunks of an undecodable block are intact, so
-// it reads a packed extent that touches one before it reports a final loss.
-func CheckExtentLoss(client *shardclient.Client, clusterMap *cluster.Map, volume *volumemeta.Volume, extent shard.Extent) (isGone, mayRecover bool) {
+// CheckExtentLoss is the metadata.UnreadableExtentCheck of clusterMap. The record does not say which chunks of an
+// undecodable block are intact, so it reads a packed extent that touches one before it reports a final loss.
+func CheckExtentLoss(
+	client *shardclient.Client, clusterMap *cluster.Map, volume *volumemeta.Volume, extent shard.Extent,
+) (isGone, mayRecover bool) {
 	isGone, mayRecover = redundancy.IsExtentLost(clusterMap, volume, extent)
 	if isGone || !extent.IsPacked() || !volume.HasUndecodableBlock(extent) {
 		return isGone, mayRecover

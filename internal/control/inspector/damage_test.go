@@ -18,7 +18,8 @@ func TestExtentOnNodesThatOnlyTheLeaderCannotReachIsUnverified(t *testing.T) {
 	t.Parallel()
 	state, environment := controltest.NewCappedSplit(t)
 	credentials := rpctest.NewCredentials(t)
-	leader, closed := rpctest.StartEndpoint(t, credentials, topology.Peer{}), rpctest.StartEndpoint(t, credentials, topology.Peer{})
+	leader := rpctest.StartEndpoint(t, credentials, topology.Peer{})
+	closed := rpctest.StartEndpoint(t, credentials, topology.Peer{})
 	closed.Server.Close()
 	client := shardclient.New(leader.Client)
 	extent := shard.Extent{Volume: state.ID, Length: shard.BlockSize}
@@ -34,6 +35,7 @@ func TestExtentOnNodesThatOnlyTheLeaderCannotReachIsUnverified(t *testing.T) {
 		clusterMap := environment.Map.PreviewNodes(state.ListSlotNodes(), func(node *cluster.Node) {
 			node.State, node.DownReason, node.Address = testCase.state, testCase.reason, closed.Peer.Address
 		})
-		assert.Equal(t, testCase.expected, probeExtent(t.Context(), client, clusterMap, &state.Volume, extent).Condition, "state %s, reason %v", testCase.state, testCase.reason)
+		assert.Equal(t, testCase.expected, probeExtent(t.Context(), client, clusterMap, &state.Volume,
+			extent).Condition, "state %s, reason %v", testCase.state, testCase.reason)
 	}
 }

@@ -73,14 +73,17 @@ func (inspector *Inspector) GetCohortUsage(ctx context.Context, mapVersion uint6
 // GetNodeUsage serves reporting.GetNodeUsage.
 func (inspector *Inspector) GetNodeUsage(ctx context.Context, mapVersion uint64) (reporting.UsageReport, error) {
 	report := reporting.UsageReport{Nodes: map[topology.NodeID]reporting.NodeUsage{}}
-	err := inspector.Index.VisitVolumes(ctx, mapVersion, func(entry *volumeindex.Entry, environment planner.Environment) {
-		report.AddVolume(environment.Map, &entry.State, entry.Step)
-	})
+	err := inspector.Index.VisitVolumes(ctx, mapVersion,
+		func(entry *volumeindex.Entry, environment planner.Environment) {
+			report.AddVolume(environment.Map, &entry.State, entry.Step)
+		})
 	return report, err
 }
 
 // GetTabletReport serves reporting.GetTabletReport.
-func (inspector *Inspector) GetTabletReport(ctx context.Context, request reporting.TabletReportRequest) (report reporting.TabletReport, err error) {
+func (inspector *Inspector) GetTabletReport(
+	ctx context.Context, request reporting.TabletReportRequest,
+) (report reporting.TabletReport, err error) {
 	if request.UsesPublishedSummary {
 		report, err = inspector.readPublishedSummary(ctx, request)
 	} else {
@@ -95,7 +98,9 @@ func (inspector *Inspector) GetTabletReport(ctx context.Context, request reporti
 }
 
 // readPublishedSummary reads through the quorum, so a deposed leader does not answer.
-func (inspector *Inspector) readPublishedSummary(ctx context.Context, request reporting.TabletReportRequest) (reporting.TabletReport, error) {
+func (inspector *Inspector) readPublishedSummary(
+	ctx context.Context, request reporting.TabletReportRequest,
+) (reporting.TabletReport, error) {
 	clusterMap, err := inspector.Cluster.SyncMapToVersion(ctx, request.MapVersion)
 	if err != nil {
 		return reporting.TabletReport{}, err
@@ -112,7 +117,9 @@ func (inspector *Inspector) readPublishedSummary(ctx context.Context, request re
 }
 
 // GetSummary serves GetSummary.
-func (inspector *Inspector) GetSummary(ctx context.Context, request reporting.SummaryRequest) (reporting.Summary, error) {
+func (inspector *Inspector) GetSummary(
+	ctx context.Context, request reporting.SummaryRequest,
+) (reporting.Summary, error) {
 	summary := reporting.NewSummary()
 	clusterMap, err := inspector.Cluster.SyncMapToVersion(ctx, request.MapVersion)
 	if err != nil {

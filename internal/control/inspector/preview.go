@@ -22,7 +22,8 @@ func subtractFreeBytes(preview *cluster.Map, id topology.NodeID, byteCount int64
 	}
 }
 
-// planDrain subtracts the copies of the returned step from the free space in draining, so that later volumes cannot use it again.
+// planDrain subtracts the copies of the returned step from the free space in draining, so that later volumes cannot use
+// it again.
 func planDrain(preview *reporting.Preview, state volumemeta.VolumeState, draining planner.Environment) planner.Step {
 	step := planner.PlanDrain(state, draining)
 	// The nodes have already subtracted the leases of a move in progress.
@@ -48,7 +49,9 @@ var errUndecodableBlocks = errors.New("its undecodable blocks may need them; fir
 	"`restripe object damaged --unreadable` lists, and run `restripe gc --wait`")
 
 // PreviewNodes serves reporting.PreviewNodes.
-func (inspector *Inspector) PreviewNodes(ctx context.Context, request reporting.PreviewRequest) (*reporting.Preview, error) {
+func (inspector *Inspector) PreviewNodes(
+	ctx context.Context, request reporting.PreviewRequest,
+) (*reporting.Preview, error) {
 	selected, stopped := newNodeSet(request.Nodes...), newNodeSet(slices.Concat(request.Nodes, request.AlsoStopped)...)
 	var entries []*volumeindex.Entry
 	err := inspector.Index.VisitVolumes(ctx, request.MapVersion, func(entry *volumeindex.Entry, _ planner.Environment) {
@@ -57,7 +60,9 @@ func (inspector *Inspector) PreviewNodes(ctx context.Context, request reporting.
 		}
 	})
 	clusterMap := inspector.Cluster.GetMap()
-	preview, draining := reporting.NewPreview(), inspector.Index.GetEnvironment(clusterMap.PreviewNodes(request.Nodes, cluster.NewDrainChange(request.AllowsOtherCohorts)))
+	preview := reporting.NewPreview()
+	draining := inspector.Index.GetEnvironment(clusterMap.PreviewNodes(request.Nodes,
+		cluster.NewDrainChange(request.AllowsOtherCohorts)))
 	for id, byteCount := range request.TakenBytes {
 		subtractFreeBytes(draining.Map, id, byteCount)
 	}
@@ -75,7 +80,9 @@ func (inspector *Inspector) PreviewNodes(ctx context.Context, request reporting.
 			hasOtherLoss := slices.ContainsFunc(entry.State.Shards, func(listed volumemeta.Shard) bool {
 				return !selected[listed.Node] && (stopped[listed.Node] || !clusterMap.IsShardHealthy(listed))
 			})
-			tolerance := planner.GetToleranceWithout(clusterMap, entry.State, func(id topology.NodeID) bool { return stopped[id] })
+			tolerance := planner.GetToleranceWithout(clusterMap, entry.State, func(id topology.NodeID) bool {
+				return stopped[id]
+			})
 			preview.MinTolerance = min(preview.MinTolerance, tolerance)
 			step = planner.Step{Err: errors.New(reporting.DescribeTolerance(tolerance))}
 			step.IsBlocked = tolerance < reporting.GetRequiredTolerance(request.NeedsMargin && hasOtherLoss)

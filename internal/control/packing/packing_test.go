@@ -29,7 +29,9 @@ func newVolume(id shard.VolumeID, byteCount int64) Volume {
 	const blockRowSize = 12 * shard.BlockSize
 	volume := Volume{CapacityBlocks: settings.VolumeSize / blockRowSize, IsClosed: true}
 	volume.ID, volume.CreatedAt = id, now.Add(-settings.PackDelay)
-	volume.Usage = volumemeta.Usage{LogicalBytes: byteCount, BlocksByUsedSlots: map[int]int64{12: (byteCount + blockRowSize - 1) / blockRowSize}}
+	volume.Usage = volumemeta.Usage{
+		LogicalBytes: byteCount, BlocksByUsedSlots: map[int]int64{12: (byteCount + blockRowSize - 1) / blockRowSize},
+	}
 	return volume
 }
 
@@ -129,7 +131,9 @@ func TestCompactionOfLargeBacklogCopiesMostBytesOnce(t *testing.T) {
 		volume.IsClosed = volume.IsClosed || volume.Usage.LogicalBytes >= settings.VolumeSize
 	}
 	selectDestination := func(backlogTarget int) shard.VolumeID {
-		open := slices.DeleteFunc(slices.Clone(volumes[sourceCount:]), func(volume Volume) bool { return volume.IsClosed })
+		open := slices.DeleteFunc(slices.Clone(volumes[sourceCount:]), func(volume Volume) bool {
+			return volume.IsClosed
+		})
 		if len(open) >= backlogTarget {
 			return open[int(copiedBytes/gibibyte)%len(open)].ID
 		}
@@ -138,7 +142,8 @@ func TestCompactionOfLargeBacklogCopiesMostBytesOnce(t *testing.T) {
 		volumes = append(volumes, created)
 		return created.ID
 	}
-	for plan := policy.PlanPass(volumes); len(plan.Sparse) > 0 && copiedBytes < 10*sourceCount*sourceBytes; plan = policy.PlanPass(volumes) {
+	for plan := policy.PlanPass(volumes); len(plan.Sparse) > 0 &&
+		copiedBytes < 10*sourceCount*sourceBytes; plan = policy.PlanPass(volumes) {
 		for count := 0; count < gibibytesPerPass && len(plan.Sparse) > 0; count++ {
 			addBytes(selectDestination(policy.GetOpenTarget(plan.SparseBytes, concurrency)), gibibyte)
 			addBytes(plan.Sparse[0], -gibibyte)
@@ -148,7 +153,8 @@ func TestCompactionOfLargeBacklogCopiesMostBytesOnce(t *testing.T) {
 				plan.Sparse = plan.Sparse[1:]
 			}
 		}
-		for _, id := range policy.SelectSurplus(volumes, newKeptCount(openTarget), policy.GetOpenTarget(plan.SparseBytes, concurrency)) {
+		for _, id := range policy.SelectSurplus(volumes, newKeptCount(openTarget),
+			policy.GetOpenTarget(plan.SparseBytes, concurrency)) {
 			volumes[id].IsClosed = true
 		}
 	}
@@ -158,11 +164,15 @@ func TestCompactionOfLargeBacklogCopiesMostBytesOnce(t *testing.T) {
 }
 
 func TestSmallRowsWaitForTheDelayAndThenForAFullRow(t *testing.T) {
-	for age, expectedCounts := range map[time.Duration][2]int{9 * time.Minute: {0, 0}, 10 * time.Minute: {1, 0}, time.Hour: {1, 1}} {
-		members := slices.Repeat([]volumemeta.Member{{IsUnpacked: true, RegisteredAt: now.Add(-age), Extent: shard.Extent{Length: 1 << 20}}}, 13)
+	for age, expectedCounts := range map[time.Duration][2]int{
+		9 * time.Minute: {0, 0}, 10 * time.Minute: {1, 0}, time.Hour: {1, 1},
+	} {
+		members := slices.Repeat([]volumemeta.Member{{IsUnpacked: true, RegisteredAt: now.Add(-age),
+			Extent: shard.Extent{Length: 1 << 20}}}, 13)
 		packer := NewPacker(settings)
 		fullRows := packer.AddMembers(policy.SelectUnpacked(members))
-		require.Equal(t, expectedCounts, [2]int{len(fullRows), len(packer.Finish())}, "full and partial rows at age %s", age)
+		require.Equal(t, expectedCounts, [2]int{len(fullRows), len(packer.Finish())}, "full and partial rows at age %s",
+			age)
 		require.Len(t, NewRequestedPolicy(settings, now).SelectUnpacked(members), len(members))
 		require.Empty(t, NewRequestedPolicy(settings, now.Add(-age-time.Second)).SelectUnpacked(members))
 	}
@@ -180,7 +190,9 @@ func TestPackerPutsEachMemberInOneValidRow(t *testing.T) {
 		var rows []Row
 		var expectedKeys, actualKeys []string
 		for index := range 3000 {
-			member := volumemeta.Member{Key: fmt.Append(nil, index), Bucket: bucketmeta.BucketID{byte(random.IntN(bucketCount))}}
+			member := volumemeta.Member{
+				Key: fmt.Append(nil, index), Bucket: bucketmeta.BucketID{byte(random.IntN(bucketCount))},
+			}
 			member.Extent.Length = 1 + random.Int64N(maxLength)
 			expectedKeys = append(expectedKeys, string(member.Key))
 			rows = append(rows, packer.AddMembers([]Candidate{{Member: member, IsUrgent: true}})...)
@@ -190,7 +202,8 @@ func TestPackerPutsEachMemberInOneValidRow(t *testing.T) {
 		for index, row := range rows {
 			var members []shard.Member
 			for _, member := range row.Members {
-				actualKeys, members = append(actualKeys, string(member.Key)), append(members, shard.Member{Key: member.Key, Length: member.Extent.Length})
+				actualKeys, members = append(actualKeys, string(member.Key)),
+					append(members, shard.Member{Key: member.Key, Length: member.Extent.Length})
 			}
 			planned, err := shard.PlanMovedRow(members, settings.Code.DataSlots, settings.ChunkSize)
 			require.NoError(t, err)
@@ -198,7 +211,8 @@ func TestPackerPutsEachMemberInOneValidRow(t *testing.T) {
 			isFull := !planned.IsPacked || len(members) == MaxRowMembers || row.GetByteCount() >= settings.GetRowSize()
 			require.Equal(t, !isFull, row.IsPartial)
 			require.True(t, isFull || index == len(rows)-1, "seed %d: row %d of %d is partial", seed, index, len(rows))
-			if slices.ContainsFunc(row.Members, func(member Candidate) bool { return member.Bucket != row.Members[0].Bucket }) {
+			if slices.ContainsFunc(row.Members,
+				func(member Candidate) bool { return member.Bucket != row.Members[0].Bucket }) {
 				mixedCount++
 			}
 		}
@@ -210,7 +224,9 @@ func TestPackerPutsEachMemberInOneValidRow(t *testing.T) {
 }
 
 func TestTabletsShareBuildersEvenly(t *testing.T) {
-	for _, size := range []struct{ nodeCount, tabletCount, moveCount, expectedMaxLoad int }{{792, 14, 64, 2}, {18, 4, 9, 3}, {16, 64, 1, 4}} {
+	for _, size := range []struct{ nodeCount, tabletCount, moveCount, expectedMaxLoad int }{
+		{792, 14, 64, 2}, {18, 4, 9, 3}, {16, 64, 1, 4},
+	} {
 		nodes, totalLoads := make([]topology.NodeID, size.nodeCount), make([]int, size.nodeCount)
 		for index := range nodes {
 			nodes[index] = topology.NodeID(index)

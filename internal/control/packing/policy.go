@@ -1,7 +1,7 @@
 // Package packing chooses what a tablet packs and compacts, and groups it into rows. It performs no I/O.
 //
-// Every rule converges, because its output does not meet its condition: a packed member is not unpacked, a new row has no
-// dead bytes, merged partial rows leave at most one, and merged sparse volumes are fewer.
+// Every rule converges, because its output does not meet its condition: a packed member is not unpacked, a new row has
+// no dead bytes, merged partial rows leave at most one, and merged sparse volumes are fewer.
 package packing
 
 import (
@@ -12,7 +12,8 @@ import (
 )
 
 const (
-	// urgencyFactor is the age, in multiples of Settings.PackDelay, at which a small row is packed even into a partial row.
+	// urgencyFactor is the age, in multiples of Settings.PackDelay, at which a small row is packed even into a partial
+	// row.
 	urgencyFactor = 6
 	// maxDirtyAge leaves two days for the rewrite and the punch, so that deleted bytes are gone within 30 days.
 	maxDirtyAge = 28 * 24 * time.Hour
@@ -25,7 +26,8 @@ const (
 // Policy holds the cutoffs of one pass. Each includes its own time.
 type Policy struct {
 	metadata.Settings
-	// Small rows, partial rows and volumes that were written by dueAt are moved, and sparse rows that had dead bytes by then.
+	// Small rows, partial rows and volumes that were written by dueAt are moved, and sparse rows that had dead bytes by
+	// then.
 	dueAt time.Time
 	// A small row that was written by urgentAt does not wait for a full row.
 	urgentAt time.Time
@@ -35,10 +37,13 @@ type Policy struct {
 
 // NewBackgroundPolicy returns the policy of a pass that nobody has requested.
 func NewBackgroundPolicy(settings metadata.Settings, now time.Time) Policy {
-	return Policy{settings, now.Add(-settings.PackDelay), now.Add(-urgencyFactor * settings.PackDelay), now.Add(-maxDirtyAge)}
+	return Policy{
+		settings, now.Add(-settings.PackDelay), now.Add(-urgencyFactor * settings.PackDelay), now.Add(-maxDirtyAge),
+	}
 }
 
-// NewRequestedPolicy selects everything that precedes requestedAt. Later writes and deletions cannot prolong its passes.
+// NewRequestedPolicy selects everything that precedes requestedAt. Later writes and deletions cannot prolong its
+// passes.
 func NewRequestedPolicy(settings metadata.Settings, requestedAt time.Time) Policy {
 	return Policy{settings, requestedAt, requestedAt, requestedAt}
 }
@@ -60,7 +65,9 @@ func (policy Policy) IsOverdue(row volumemeta.RewritableRow) bool {
 func (policy Policy) SelectUnpacked(members []volumemeta.Member) (selected []Candidate) {
 	for _, member := range members {
 		if member.IsUnpacked && policy.IsDue(member.RegisteredAt) {
-			selected = append(selected, Candidate{Member: member, IsUrgent: !member.RegisteredAt.After(policy.urgentAt), FreesSpace: true})
+			selected = append(selected, Candidate{
+				Member: member, IsUrgent: !member.RegisteredAt.After(policy.urgentAt), FreesSpace: true,
+			})
 		}
 	}
 	return selected
@@ -76,7 +83,8 @@ func SelectCompacted(members []volumemeta.Member) (selected []Candidate) {
 	return selected
 }
 
-// AreSparseRowsUrgent reports whether the rewrite of rows frees more than the partial row costs that it may have to copy too.
+// AreSparseRowsUrgent reports whether the rewrite of rows frees more than the partial row costs that it may have to
+// copy too.
 func (policy Policy) AreSparseRowsUrgent(rows []volumemeta.RewritableRow) bool {
 	var deadBytes int64
 	for _, row := range rows {

@@ -23,7 +23,8 @@ type Candidate struct {
 	volumemeta.Member
 	// IsUrgent members are moved even if they do not fill a row.
 	IsUrgent bool
-	// FreesSpace is true if a copy in the same profile takes less space than the original, which has padding, replicas or dead bytes.
+	// FreesSpace is true if a copy in the same profile takes less space than the original, which has padding, replicas
+	// or dead bytes.
 	FreesSpace bool
 	// DeadRatio is the ratio of dead to live bytes in the member's packed row.
 	DeadRatio float64

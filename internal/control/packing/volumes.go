@@ -8,7 +8,8 @@ import (
 	"restripe/internal/shard"
 )
 
-// maxNegligibleBytes is the size up to which a sparse volume is copied to save one volume, however small the others are.
+// maxNegligibleBytes is the size up to which a sparse volume is copied to save one volume, however small the others
+// are.
 const maxNegligibleBytes = 256 << 20
 
 // Volume is what the choice of work depends on.
@@ -61,8 +62,8 @@ type Plan struct {
 // PlanPass selects among all volumes of a tablet.
 //
 // A closed volume is sparse if less than half of it is in use. It is compacted only if it has something to merge with:
-// smaller sparse volumes, an open packed volume, or the small rows of this pass. Unless it is negligible, those must have
-// at least half of its size. Merging therefore copies a byte only a logarithmic number of times.
+// smaller sparse volumes, an open packed volume, or the small rows of this pass. Unless it is negligible, those must
+// have at least half of its size. Merging therefore copies a byte only a logarithmic number of times.
 func (policy Policy) PlanPass(volumes []Volume) (plan Plan) {
 	var sparse []*Volume
 	var mergedBytes int64
@@ -79,7 +80,8 @@ func (policy Policy) PlanPass(volumes []Volume) (plan Plan) {
 			plan.UnpackedBytes += volume.Usage.UnpackedBytes
 		}
 		// Lost rows cannot move, so their volume would never be dropped.
-		if volume.IsClosed && volume.GetSettledBytes() > 0 && volume.isSparse() && !volume.AwaitsConversion && !volume.HasLostRows {
+		if volume.IsClosed && volume.GetSettledBytes() > 0 && volume.isSparse() && !volume.AwaitsConversion &&
+			!volume.HasLostRows {
 			sparse = append(sparse, volume)
 		}
 	}
@@ -93,7 +95,8 @@ func (policy Policy) PlanPass(volumes []Volume) (plan Plan) {
 	}
 	selectedCount := 0
 	for index, volume := range sparse {
-		if byteCount := volume.GetSettledBytes(); mergedBytes > 0 && byteCount <= max(2*mergedBytes, maxNegligibleBytes) {
+		byteCount := volume.GetSettledBytes()
+		if mergedBytes > 0 && byteCount <= max(2*mergedBytes, maxNegligibleBytes) {
 			selectedCount = index + 1
 		}
 		mergedBytes += volume.GetSettledBytes()
@@ -106,7 +109,8 @@ func (policy Policy) PlanPass(volumes []Volume) (plan Plan) {
 }
 
 // SelectSurplus returns the open volumes to seal while no move is running: packed volumes without blocks to reserve,
-// and the emptiest due volumes beyond getKeptCount of a kind. Gateways leave those after a peak, or when they have avoided nodes.
+// and the emptiest due volumes beyond getKeptCount of a kind. Gateways leave those after a peak, or when they have
+// avoided nodes.
 //
 // backlogTarget is the GetOpenTarget of the moves that remain. So many packed volumes stay open too, because they would
 // otherwise be sealed while they are sparse, and be compacted again ahead of that backlog.

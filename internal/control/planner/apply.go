@@ -22,7 +22,9 @@ const (
 type Findings map[uint32]Finding
 
 func (findings Findings) confirmsAll(shards []volumemeta.Shard) bool {
-	return !slices.ContainsFunc(shards, func(entry volumemeta.Shard) bool { return findings[entry.Number] != Confirmed })
+	return !slices.ContainsFunc(shards, func(entry volumemeta.Shard) bool {
+		return findings[entry.Number] != Confirmed
+	})
 }
 
 // applyDamage returns a copy of volume in which the damage among findings is recorded.
@@ -45,7 +47,9 @@ func commitOperation(volume *volumemeta.Volume) *volumemeta.Volume {
 	operation := next.Operation
 	for _, entry := range volume.ListBuildTargets() {
 		if entry.Replacement == volumemeta.UnbuiltReplacement {
-			next.UpdateShard(entry.Number, func(built *volumemeta.Shard) { built.Replacement = volumemeta.BuiltReplacement })
+			next.UpdateShard(entry.Number, func(built *volumemeta.Shard) {
+				built.Replacement = volumemeta.BuiltReplacement
+			})
 		}
 	}
 	for index := range operation.Pending {
@@ -53,18 +57,25 @@ func commitOperation(volume *volumemeta.Volume) *volumemeta.Volume {
 	}
 	next.Shards, next.Retiring, next.Operation = nil, nil, nil
 	roles := volume.Code.ListRoles(operation.Profile)
-	kept := filterShards(volume.ListCommittedShards(), func(entry volumemeta.Shard) bool { return slices.Contains(operation.Kept, entry.Number) })
+	kept := filterShards(volume.ListCommittedShards(), func(entry volumemeta.Shard) bool {
+		return slices.Contains(operation.Kept, entry.Number)
+	})
 	for _, entry := range slices.Concat(operation.Pending, volume.ListCommittedShards()) {
 		// The layout has no vacant role for the pending shards of beginParityMove and decideStripeParity.
-		if slices.Contains(kept, entry) || slices.Contains(operation.Pending, entry) && slices.Contains(roles, entry.Role) && !containsRole(kept, entry) {
+		if slices.Contains(kept, entry) || slices.Contains(operation.Pending, entry) &&
+			slices.Contains(roles, entry.Role) && !containsRole(kept, entry) {
 			next.Shards = append(next.Shards, entry)
 		} else {
 			next.Retiring = append(next.Retiring, entry)
 		}
 	}
 	next.SortShards()
-	hasMissedScrub := slices.ContainsFunc(volume.Operation.Pending, func(entry volumemeta.Shard) bool { return entry.HasMissedScrub })
-	reinstatesUnscrubbed := slices.ContainsFunc(next.Shards, func(entry volumemeta.Shard) bool { return entry.HasMissedScrub })
+	hasMissedScrub := slices.ContainsFunc(volume.Operation.Pending, func(entry volumemeta.Shard) bool {
+		return entry.HasMissedScrub
+	})
+	reinstatesUnscrubbed := slices.ContainsFunc(next.Shards, func(entry volumemeta.Shard) bool {
+		return entry.HasMissedScrub
+	})
 	for index := range next.Shards {
 		next.Shards[index].HasMissedScrub = false
 	}
@@ -94,7 +105,9 @@ func commitOperation(volume *volumemeta.Volume) *volumemeta.Volume {
 func replacesCopyWithOriginal(volume *volumemeta.Volume) bool {
 	return slices.ContainsFunc(volume.Retiring, func(original volumemeta.Shard) bool {
 		return slices.Contains(volume.Operation.Kept, original.Number) &&
-			slices.ContainsFunc(volume.Shards, func(current volumemeta.Shard) bool { return current.Role == original.Role })
+			slices.ContainsFunc(volume.Shards, func(current volumemeta.Shard) bool {
+				return current.Role == original.Role
+			})
 	})
 }
 
@@ -113,15 +126,16 @@ func ApplyAudit(volume *volumemeta.Volume, environment Environment, findings Fin
 	for number, finding := range findings {
 		if finding == Confirmed {
 			next.UpdateShard(number, func(entry *volumemeta.Shard) {
-				entry.AuditedEpoch, entry.IsTrimmed = environment.Map.Nodes[entry.Node].Epoch, !environment.IsQuarantined(volume, *entry)
+				entry.AuditedEpoch = environment.Map.Nodes[entry.Node].Epoch
+				entry.IsTrimmed = !environment.IsQuarantined(volume, *entry)
 			})
 		}
 	}
 	return next
 }
 
-// ApplyRetire drops the retiring shards, except the displaced ones, if every current shard has just confirmed that it holds every live
-// row, and its samples are intact. Their files may be deleted once the returned record is committed.
+// ApplyRetire drops the retiring shards, except the displaced ones, if every current shard has just confirmed that it
+// holds every live row, and its samples are intact. Their files may be deleted once the returned record is committed.
 func ApplyRetire(volume *volumemeta.Volume, environment Environment, findings Findings) *volumemeta.Volume {
 	next := ApplyAudit(volume, environment, findings)
 	if findings.confirmsAll(volume.Shards) {
@@ -132,7 +146,8 @@ func ApplyRetire(volume *volumemeta.Volume, environment Environment, findings Fi
 
 // ApplyRetireLeaving is ApplyRetire for a volume whose old parity must stay.
 func ApplyRetireLeaving(state volumemeta.VolumeState, environment Environment, findings Findings) *volumemeta.Volume {
-	view, next := &volumeView{Environment: environment, VolumeState: state}, ApplyAudit(&state.Volume, environment, findings)
+	view := &volumeView{Environment: environment, VolumeState: state}
+	next := ApplyAudit(&state.Volume, environment, findings)
 	if findings.confirmsAll(listStayingShards(view)) {
 		view.Volume = *next
 		next.Retiring = listHeldShards(view)
@@ -143,14 +158,16 @@ func ApplyRetireLeaving(state volumemeta.VolumeState, environment Environment, f
 	return next
 }
 
-// ApplyPunch leaves the shards that missed a punch to their next audit or trim, and also the pending ones, to which a job of an
-// earlier leader may still write the freed rows.
+// ApplyPunch leaves the shards that missed a punch to their next audit or trim, and also the pending ones, to which a
+// job of an earlier leader may still write the freed rows.
 func ApplyPunch(volume *volumemeta.Volume, findings Findings) *volumemeta.Volume {
 	next, committed := volume.CloneVolume(), volume.ListCommittedShards()
 	for _, entry := range volume.ListAllShards() {
 		if findings[entry.Number] != Confirmed || !slices.Contains(committed, entry) {
 			hasAllPunches := findings[entry.Number] == Confirmed && (entry.IsTrimmed || entry.HasAllPunches)
-			next.UpdateShard(entry.Number, func(missed *volumemeta.Shard) { missed.IsTrimmed, missed.HasAllPunches = false, hasAllPunches })
+			next.UpdateShard(entry.Number, func(missed *volumemeta.Shard) {
+				missed.IsTrimmed, missed.HasAllPunches = false, hasAllPunches
+			})
 		}
 	}
 	return &next
@@ -174,14 +191,19 @@ func ApplyTrim(volume *volumemeta.Volume, environment Environment, findings Find
 // conversion, restarts a scrub in progress.
 func GetScrubProgress(volume *volumemeta.Volume, environment Environment) volumemeta.ScrubProgress {
 	clusterMap, progress := environment.Map, volume.Scrub
-	if progress != nil && progress.Started.Epoch >= clusterMap.ScrubEpoch && progress.Started.WaveID >= clusterMap.GetVerificationWaveID(volume) {
+	if progress != nil && progress.Started.Epoch >= clusterMap.ScrubEpoch &&
+		progress.Started.WaveID >= clusterMap.GetVerificationWaveID(volume) {
 		return *progress
 	}
-	return volumemeta.ScrubProgress{Started: volumemeta.ScrubMark{Time: environment.Now, Epoch: clusterMap.ScrubEpoch, WaveID: clusterMap.Wave.ID}}
+	return volumemeta.ScrubProgress{Started: volumemeta.ScrubMark{
+		Time: environment.Now, Epoch: clusterMap.ScrubEpoch, WaveID: clusterMap.Wave.ID,
+	}}
 }
 
 // ApplyScrub moves past batch only if it was clean, so a damaged batch is verified again after its repair.
-func ApplyScrub(volume *volumemeta.Volume, environment Environment, findings Findings, batch volumemeta.RowBatch) *volumemeta.Volume {
+func ApplyScrub(
+	volume *volumemeta.Volume, environment Environment, findings Findings, batch volumemeta.RowBatch,
+) *volumemeta.Volume {
 	next := applyDamage(volume, findings)
 	scrubbed := filterShards(volume.Shards, environment.Map.IsShardHealthy)
 	if !findings.confirmsAll(scrubbed) {
@@ -216,7 +238,9 @@ func ApplyScrub(volume *volumemeta.Volume, environment Environment, findings Fin
 
 // ListDroppedShards returns the shards that volume lists and next, which may be nil, does not.
 func ListDroppedShards(volume, next *volumemeta.Volume) []volumemeta.Shard {
-	return filterShards(volume.ListAllShards(), func(entry volumemeta.Shard) bool { return next == nil || !next.HasShard(entry.Number) })
+	return filterShards(volume.ListAllShards(), func(entry volumemeta.Shard) bool {
+		return next == nil || !next.HasShard(entry.Number)
+	})
 }
 
 // CountDamagedShards accepts nil, which is the record of a deleted volume.

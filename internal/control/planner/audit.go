@@ -19,7 +19,8 @@ func decidePunch(view *volumeView) Step {
 
 func decideAudit(view *volumeView) Step {
 	shards := filterShards(view.ListCommittedShards(), func(entry volumemeta.Shard) bool {
-		return view.isUp(entry) && entry.Damage == volumemeta.Intact && (!entry.IsTrimmed && !view.IsQuarantined(&view.Volume, entry) || view.isUnhealthy(entry))
+		return view.isUp(entry) && entry.Damage == volumemeta.Intact &&
+			(!entry.IsTrimmed && !view.IsQuarantined(&view.Volume, entry) || view.isUnhealthy(entry))
 	})
 	if len(shards) == 0 {
 		return Step{}
@@ -44,7 +45,9 @@ func decideTrim(view *volumeView) Step {
 		return Step{}
 	}
 	audited := decideAudit(view).Shards
-	shards := filterShards(view.ListAllShards(), func(entry volumemeta.Shard) bool { return view.needsTrim(entry) && !slices.Contains(audited, entry) })
+	shards := filterShards(view.ListAllShards(), func(entry volumemeta.Shard) bool {
+		return view.needsTrim(entry) && !slices.Contains(audited, entry)
+	})
 	if len(shards) == 0 {
 		return Step{}
 	}
@@ -53,5 +56,6 @@ func decideTrim(view *volumeView) Step {
 
 // NeedsTrim reports whether a sealed volume has a shard that may hold blocks of no live row, and can be punched now.
 func NeedsTrim(state volumemeta.VolumeState, clusterMap *cluster.Map) bool {
-	return state.IsSealed && state.ContainsShard((&volumeView{Environment: Environment{Map: clusterMap}, VolumeState: state}).needsTrim)
+	return state.IsSealed && state.ContainsShard((&volumeView{Environment: Environment{Map: clusterMap},
+		VolumeState: state}).needsTrim)
 }

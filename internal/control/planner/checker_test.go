@@ -52,14 +52,17 @@ func isDecodable(chunks []volumemeta.Shard, usedSlots int, lostNodes []topology.
 		if isPresent[slot] {
 			continue
 		}
-		pivotIndex := slices.IndexFunc(equations, func(equation [dataSlotCount]byte) bool { return equation[slot] != 0 })
+		pivotIndex := slices.IndexFunc(equations, func(equation [dataSlotCount]byte) bool {
+			return equation[slot] != 0
+		})
 		if pivotIndex < 0 {
 			return false
 		}
 		pivot := equations[pivotIndex]
 		for index, equation := range equations {
 			for column := slot; column < usedSlots && equation[slot] != 0; column++ {
-				equations[index][column] = multiplyElements(equation[column], pivot[slot]) ^ multiplyElements(pivot[column], equation[slot])
+				equations[index][column] = multiplyElements(equation[column],
+					pivot[slot]) ^ multiplyElements(pivot[column], equation[slot])
 			}
 		}
 	}
@@ -115,7 +118,8 @@ func (m *model) checkRows() {
 // checkRetirement runs after each swap. If the swap dropped a committed shard, each live row must survive
 // the loss of ParityCount nodes, less one for each node with a fault that the worker could not know of.
 func (w *worker) checkRetirement() {
-	if !slices.ContainsFunc(w.state.ListCommittedShards(), func(entry volumemeta.Shard) bool { return !w.record.HasShard(entry.Number) }) {
+	if !slices.ContainsFunc(w.state.ListCommittedShards(),
+		func(entry volumemeta.Shard) bool { return !w.record.HasShard(entry.Number) }) {
 		return
 	}
 	nodes, excusedNodes := map[topology.NodeID]bool{}, map[topology.NodeID]bool{}
@@ -126,8 +130,10 @@ func (w *worker) checkRetirement() {
 	}
 	lossCount := w.record.Profile.ParityCount - len(excusedNodes)
 	for row := range w.liveRows.iterateRows() {
-		if !survivesLosses(w.listReadableChunks(row), w.usedSlots[row], lossCount, slices.Sorted(maps.Keys(nodes)), make([]topology.NodeID, 0, 4)) {
-			w.t.Fatalf("unsafe retirement: row %d of profile %s does not survive %d node losses", row, w.record.Profile, lossCount)
+		if !survivesLosses(w.listReadableChunks(row), w.usedSlots[row], lossCount, slices.Sorted(maps.Keys(nodes)),
+			make([]topology.NodeID, 0, 4)) {
+			w.t.Fatalf("unsafe retirement: row %d of profile %s does not survive %d node losses", row, w.record.Profile,
+				lossCount)
 		}
 	}
 }
@@ -138,8 +144,10 @@ func (w *worker) checkRetirement() {
 func (w *worker) hasUndetectableFault(entry volumemeta.Shard) bool {
 	node, previous := w.getNode(entry.Node), w.state.RetiringProfile
 	isMerge := previous != nil && previous.DataCount < w.record.Profile.DataCount
-	isLatent := entry.Damage == volumemeta.Intact && node.files[entry.Number].corruptRows&w.liveRows != 0 && !w.mustFindCorruption(entry)
-	return !node.faultTime.Before(w.ioTime) || isLatent && (!isMerge || w.environment.Now.Sub(w.corruptionTimes[entry.Number]) <= scrubInterval)
+	isLatent := entry.Damage == volumemeta.Intact && node.files[entry.Number].corruptRows&w.liveRows != 0 &&
+		!w.mustFindCorruption(entry)
+	return !node.faultTime.Before(w.ioTime) ||
+		isLatent && (!isMerge || w.environment.Now.Sub(w.corruptionTimes[entry.Number]) <= scrubInterval)
 }
 
 // checkConvergence runs the volume until it waits, and asserts that it is whole in the expected profile.
@@ -158,7 +166,8 @@ func (m *model) checkConvergence(expected erasure.Profile) {
 	for _, entry := range m.record.Shards {
 		node := m.getNode(entry.Node)
 		require.True(m.t, m.cachedMap.IsShardHealthy(entry), "shard %s is not healthy", entry.Role)
-		require.Zero(m.t, m.selectStoredRows(entry.Role, m.liveRows)&^node.files[entry.Number].getValidRows(), "shard %s lacks rows", entry.Role)
+		require.Zero(m.t, m.selectStoredRows(entry.Role, m.liveRows)&^node.files[entry.Number].getValidRows(),
+			"shard %s lacks rows", entry.Role)
 	}
 	slots := m.record.ListSlotNodes()
 	for stripe := range slices.Chunk(slots[:dataSlotCount], expected.DataCount) {

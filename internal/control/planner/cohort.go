@@ -22,7 +22,9 @@ func GetPrimaryCohort(clusterMap *cluster.Map, volume *volumemeta.Volume) (cohor
 
 // placeInOneCohort keeps the slots for which isKept holds, and gives the others to nodes for which isCandidate holds.
 // It fails unless all slots end up on distinct nodes of one cohort, and are spread over racks as well as now.
-func (p *placer) placeInOneCohort(isKept, isCandidate func(placement.Node) bool) (slots []placement.Node, isPlaced bool) {
+func (p *placer) placeInOneCohort(
+	isKept, isCandidate func(placement.Node) bool,
+) (slots []placement.Node, isPlaced bool) {
 	if slots, isPlaced = p.drawCohortSlots(isKept, isCandidate); !isPlaced {
 		if nodes := p.newDataSlotPlacer(p.Profile); nodes != nil {
 			return nodes.drawCohortSlots(isKept, isCandidate)
@@ -31,9 +33,13 @@ func (p *placer) placeInOneCohort(isKept, isCandidate func(placement.Node) bool)
 	return slots, isPlaced
 }
 
-func (p *placer) drawCohortSlots(isKept, isCandidate func(placement.Node) bool) (slots []placement.Node, isPlaced bool) {
+func (p *placer) drawCohortSlots(
+	isKept, isCandidate func(placement.Node) bool,
+) (slots []placement.Node, isPlaced bool) {
 	request := p.newPlacementRequest(qos.ClassConversion, p.Profile, p.listSlots())
-	request.Candidates = slices.DeleteFunc(request.Candidates, func(node placement.Node) bool { return !isCandidate(node) })
+	request.Candidates = slices.DeleteFunc(request.Candidates, func(node placement.Node) bool {
+		return !isCandidate(node)
+	})
 	for slot, node := range request.Current {
 		if !isKept(node) || slices.Contains(request.Current[:slot], node) {
 			request.Current[slot] = placement.Node{}
@@ -47,13 +53,17 @@ func (p *placer) drawCohortSlots(isKept, isCandidate func(placement.Node) bool) 
 }
 
 func (p *placer) isValidCohortPlacement(slots []placement.Node) bool {
-	return !placement.SpansCohorts(slots) && placement.Evaluate(p.Code.DataSlots, p.getWidestProfile(), slots).HasDistinctNodes &&
-		checkMovedSlots(p.volumeView, slots, p.Profile, p.Map.GetPolicy(slots[0].Cohort).Profile, p.getWidestProfile()) == nil
+	return !placement.SpansCohorts(slots) && placement.Evaluate(p.Code.DataSlots, p.getWidestProfile(),
+		slots).HasDistinctNodes &&
+		checkMovedSlots(p.volumeView, slots, p.Profile, p.Map.GetPolicy(slots[0].Cohort).Profile,
+			p.getWidestProfile()) == nil
 }
 
-// preferOwnCohort returns placed, unless that makes the volume shared, and its cohort's nodes with room for only a data slot
-// give a placement that is as good for profile and for a later merge.
-func (p *placer) preferOwnCohort(class qos.Class, profile erasure.Profile, vacated []int, placed []placement.Node) []placement.Node {
+// preferOwnCohort returns placed, unless that makes the volume shared, and its cohort's nodes with room for only a data
+// slot give a placement that is as good for profile and for a later merge.
+func (p *placer) preferOwnCohort(
+	class qos.Class, profile erasure.Profile, vacated []int, placed []placement.Node,
+) []placement.Node {
 	cohort, isShared := GetPrimaryCohort(p.Map, &p.Volume)
 	if isShared || !placement.SpansCohorts(placed) {
 		return placed
@@ -65,9 +75,11 @@ func (p *placer) preferOwnCohort(class qos.Class, profile erasure.Profile, vacat
 		return placed
 	}
 	merged := erasure.Profile{DataCount: p.Code.DataSlots, ParityCount: profile.ParityCount}
-	before, after := placement.Evaluate(p.Code.DataSlots, merged, placed), placement.Evaluate(p.Code.DataSlots, merged, retried)
+	before := placement.Evaluate(p.Code.DataSlots, merged, placed)
+	after := placement.Evaluate(p.Code.DataSlots, merged, retried)
 	if before.HasDistinctNodes && !after.HasDistinctNodes || before.IsRackTolerant && !after.IsRackTolerant ||
-		placement.GetToleratedDomain(p.Code.DataSlots, profile, retried) < placement.GetToleratedDomain(p.Code.DataSlots, profile, placed) {
+		placement.GetToleratedDomain(p.Code.DataSlots, profile,
+			retried) < placement.GetToleratedDomain(p.Code.DataSlots, profile, placed) {
 		return placed
 	}
 	return retried
@@ -90,7 +102,8 @@ func resolveSharedDrain(view *volumeView, shared []placement.Node) ([]placement.
 			return slots, nil
 		}
 	} else if cohort, isShared := GetPrimaryCohort(view.Map, &view.Volume); !isShared {
-		return nil, view.newPlacementError("%s: add nodes to it, or pass --allow-other-cohorts", view.Map.GetCohortSize(cohort))
+		return nil, view.newPlacementError("%s: add nodes to it, or pass --allow-other-cohorts",
+			view.Map.GetCohortSize(cohort))
 	}
 	return shared, nil
 }
@@ -100,6 +113,8 @@ func entersStricterCohort(view *volumeView, next *volumemeta.Volume) bool {
 	return slices.ContainsFunc(next.Shards, func(entry volumemeta.Shard) bool {
 		cohort := view.Map.Nodes[entry.Node].Cohort
 		return cluster.CombineProfiles(next.Profile, view.Map.GetPolicy(cohort).Profile) != next.Profile &&
-			!slices.ContainsFunc(view.Shards, func(current volumemeta.Shard) bool { return view.Map.Nodes[current.Node].Cohort == cohort })
+			!slices.ContainsFunc(view.Shards, func(current volumemeta.Shard) bool {
+				return view.Map.Nodes[current.Node].Cohort == cohort
+			})
 	})
 }

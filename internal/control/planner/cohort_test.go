@@ -54,7 +54,9 @@ func (m *model) planEvenRebalance(cohort string) *worker {
 }
 
 func TestDrainLeavesItsCohortOnlyIfAllowed(t *testing.T) {
-	for otherNodeCount, expected := range map[int]map[string]int{15: {otherCohortName: 15}, 14: {cohortName: 14, otherCohortName: 1}} {
+	for otherNodeCount, expected := range map[int]map[string]int{
+		15: {otherCohortName: 15}, 14: {cohortName: 14, otherCohortName: 1},
+	} {
 		m := newCohortModel(t, otherNodeCount)
 		node := m.getSlotNode(0)
 		node.intent = drainIntent
@@ -106,7 +108,9 @@ func TestVolumeThatEntersAFrozenCohortGetsItsProfile(t *testing.T) {
 
 func TestSlotMovesToASmallNodeOfItsOwnCohort(t *testing.T) {
 	for _, slots := range [][]int{{0}, {0, dataSlotCount}} {
-		for name, intent := range map[string]cluster.NodeIntent{"repair": {}, "drain": drainIntent, "drain to any cohort": crossCohortDrainIntent} {
+		for name, intent := range map[string]cluster.NodeIntent{
+			"repair": {}, "drain": drainIntent, "drain to any cohort": crossCohortDrainIntent,
+		} {
 			t.Run(fmt.Sprintf("%s of slots %v", name, slots), func(t *testing.T) {
 				m := newSmallSpareModel(t, 15+len(slots))
 				for _, slot := range slots {
@@ -135,7 +139,8 @@ func TestRepairPrefersTheRackToleranceToASmallNodeOfItsOwnCohort(t *testing.T) {
 	require.True(t, planner.IsRackTolerant(m.rootMap, &m.record.Volume))
 }
 
-// newSmallSpareModel has a 6+3 volume, room for only a data slot on nodes[15], and another cohort with the most free space.
+// newSmallSpareModel has a 6+3 volume, room for only a data slot on nodes[15], and another cohort with the most free
+// space.
 func newSmallSpareModel(t *testing.T, nodeCount int) *model {
 	m := newMoveModel(t, narrowProfile, nodeCount, nodeCount)
 	m.nodes[15].setFreeBytes(m.readVolumeState().Usage.GetStoredBytes(m.record.Shards[0].Role))

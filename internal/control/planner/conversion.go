@@ -27,7 +27,8 @@ func decideVerifiedConversion(view *volumeView) Step {
 	if err := view.checkDecodableBlocks(); step.Action == Begin && err != nil {
 		return newWait(err)
 	}
-	if step.Action == Begin && lowersTolerance(view.Profile, step.Next.Operation.Profile) && needsConversionScrub(view) {
+	if step.Action == Begin && lowersTolerance(view.Profile, step.Next.Operation.Profile) &&
+		needsConversionScrub(view) {
 		return newScrubStep(view)
 	}
 	return step
@@ -46,7 +47,8 @@ func decideConversion(view *volumeView) Step {
 	}
 	// Another draw of the slots that a suspended conversion has placed would discard its progress.
 	if view.Suspended != nil && view.Suspended.Profile == target && target.ParityCount != view.Profile.ParityCount {
-		if slots := view.assignSlots(view.resizeSlots(view.listSlots(), target), view.Suspended.Pending); checkTargetPlacement(view, target, slots) == nil {
+		slots := view.assignSlots(view.resizeSlots(view.listSlots(), target), view.Suspended.Pending)
+		if checkTargetPlacement(view, target, slots) == nil {
 			return beginOperation(view, qos.ClassConversion, target, slots)
 		}
 	}
@@ -54,7 +56,8 @@ func decideConversion(view *volumeView) Step {
 	slots := view.resizeSlots(view.listSlots(), target)
 	if target.ParityCount > view.Profile.ParityCount {
 		// After a failure the added slots stay empty, and Relocate fills them.
-		if placed, err := placement.PlaceSlots(conversionPlacer.newPlacementRequest(qos.ClassConversion, target, slots)); err == nil {
+		if placed, err := placement.PlaceSlots(conversionPlacer.newPlacementRequest(qos.ClassConversion, target,
+			slots)); err == nil {
 			slots = placed
 		}
 	}
@@ -80,7 +83,8 @@ func beginConversionWithMoves(view *volumeView, request placement.Request) Step 
 	if isMerge(view.Profile, target) {
 		// A slot in another cohort can cancel or pause the merge, and decideRelocation would then undo the move.
 		if isRelocationUseful(view, view.newVolumeOnSlots(slots), view.listSlots()) {
-			return newWait(view.newPlacementError("too few nodes with free space in the volume's cohorts: %s needs %d", target, target.GetWidth()))
+			return newWait(view.newPlacementError("too few nodes with free space in the volume's cohorts: %s needs %d",
+				target, target.GetWidth()))
 		}
 		return beginRelocation(view, shard.GrowthUse, slots)
 	}
@@ -95,7 +99,10 @@ func GetForcedMoveBytes(state volumemeta.VolumeState, environment Environment) (
 		return 0
 	}
 	for _, entry := range step.Next.Operation.Pending {
-		if slices.ContainsFunc(state.Shards, func(current volumemeta.Shard) bool { return current.Role == entry.Role && current.Node != entry.Node }) {
+		if slices.ContainsFunc(state.Shards, func(current volumemeta.Shard) bool {
+			return current.Role == entry.Role &&
+				current.Node != entry.Node
+		}) {
 			byteCount += state.Usage.GetStoredBytes(entry.Role)
 		}
 	}

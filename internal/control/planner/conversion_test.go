@@ -18,7 +18,8 @@ import (
 // fourDomainLabels places a volume so that it survives the loss of a domain at 6+3, and not with 12 data chunks.
 const fourDomainLabels = "aabbcd" + "abccdd" + "abc"
 
-// newTwoCohortModel has a 6+3 volume on fourDomainLabels, and a node of the other cohort for each letter of otherLabels.
+// newTwoCohortModel has a 6+3 volume on fourDomainLabels, and a node of the other cohort for each letter of
+// otherLabels.
 func newTwoCohortModel(t *testing.T, domain placement.Domain, otherLabels string) *model {
 	m := newLabelledModel(t, domain, fourDomainLabels+otherLabels)
 	for _, node := range m.nodes[len(fourDomainLabels):] {
@@ -101,23 +102,27 @@ func TestSimulationWithFourthParity(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
 	}
-	runSeeds(t, []string{"commit", "retire", "move commit", "empty disk"}, func(t *testing.T, seed uint64) map[string]int {
-		random := rand.New(rand.NewPCG(seed, 4))
-		s := &simulator{profiles: []erasure.Profile{narrowProfile, wideProfile, fourParityProfile}, maxFaultCount: 3}
-		if seed%4 == 0 {
-			s.profiles, s.maxFaultCount = []erasure.Profile{{DataCount: 6, ParityCount: 4}, fourParityProfile}, 4
-		}
-		s.hasMoves = seed%3 == 0
-		s.model = newModel(t, modelOptions{
-			basis: pickElement(random, allBases), profile: pickElement(random, s.profiles[:2]), seed: seed,
-			nodeCount: pickElement(random, []int{16, 18, 22}), rackCount: pickElement(random, []int{1, 4, 5, 6, 8, 30}),
+	runSeeds(t, []string{"commit", "retire", "move commit", "empty disk"},
+		func(t *testing.T, seed uint64) map[string]int {
+			random := rand.New(rand.NewPCG(seed, 4))
+			s := &simulator{
+				profiles: []erasure.Profile{narrowProfile, wideProfile, fourParityProfile}, maxFaultCount: 3,
+			}
+			if seed%4 == 0 {
+				s.profiles, s.maxFaultCount = []erasure.Profile{{DataCount: 6, ParityCount: 4}, fourParityProfile}, 4
+			}
+			s.hasMoves = seed%3 == 0
+			s.model = newModel(t, modelOptions{
+				basis: pickElement(random, allBases), profile: pickElement(random, s.profiles[:2]), seed: seed,
+				nodeCount: pickElement(random, []int{16, 18, 22}),
+				rackCount: pickElement(random, []int{1, 4, 5, 6, 8, 30}),
+			})
+			s.raiseParitySlots()
+			s.runEvents()
+			s.recoverCluster()
+			require.NoError(t, s.record.Code.ValidateProfile(s.record.Profile))
+			return s.eventCounts
 		})
-		s.raiseParitySlots()
-		s.runEvents()
-		s.recoverCluster()
-		require.NoError(t, s.record.Code.ValidateProfile(s.record.Profile))
-		return s.eventCounts
-	})
 }
 
 func TestSpaceChangesOfAnAddedParitySlot(t *testing.T) {
@@ -150,7 +155,8 @@ func TestReversalRebuildsRetiringParityThatMissedAScrub(t *testing.T) {
 	for _, entry := range m.record.Shards {
 		findings[entry.Number] = planner.Confirmed
 	}
-	m.record.Volume = *planner.ApplyScrub(&m.record.Volume, m.getEnvironment(), findings, volumemeta.RowBatch{IsLast: true})
+	m.record.Volume = *planner.ApplyScrub(&m.record.Volume, m.getEnvironment(), findings,
+		volumemeta.RowBatch{IsLast: true})
 	m.convertTo(narrowProfile)
 	m.checkConvergence(narrowProfile)
 	for _, entry := range retiring {
@@ -164,7 +170,8 @@ func (m *model) fillNodesAfterScrub() {
 	for _, entry := range m.record.Shards {
 		findings[entry.Number] = planner.Confirmed
 	}
-	m.record.Volume = *planner.ApplyScrub(&m.record.Volume, m.getEnvironment(), findings, volumemeta.RowBatch{IsLast: true})
+	m.record.Volume = *planner.ApplyScrub(&m.record.Volume, m.getEnvironment(), findings,
+		volumemeta.RowBatch{IsLast: true})
 	for _, node := range m.nodes {
 		node.setFreeBytes(0)
 	}

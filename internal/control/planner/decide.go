@@ -30,7 +30,8 @@ const (
 	Build
 	// Audit checks Step.Shards against the live rows; see ApplyAudit.
 	Audit
-	// Retire audits and samples Step.Shards, the current layout, and then drops the retiring shards; see SelectSamples and ApplyRetire.
+	// Retire audits and samples Step.Shards, the current layout, and then drops the retiring shards; see SelectSamples
+	// and ApplyRetire.
 	Retire
 	// Punch frees the blocks of freed rows in Step.Shards; see ApplyPunch.
 	Punch
@@ -38,7 +39,8 @@ const (
 	Scrub
 	// Delete removes a volume without live rows.
 	Delete
-	// Decode tries a batch of undecodable blocks again, and writes those that it decodes to Step.Shards; see ApplyDecode.
+	// Decode tries a batch of undecodable blocks again, and writes those that it decodes to Step.Shards; see
+	// ApplyDecode.
 	Decode
 	// Trim punches all but the live rows in Step.Shards, which an audit would find incomplete; see ApplyTrim.
 	Trim
@@ -47,7 +49,8 @@ const (
 )
 
 func (action Action) String() string {
-	return [...]string{"wait", "seal", "begin", "abort", "commit", "build", "audit", "retire", "punch", "scrub", "delete", "decode", "trim", "retire leaving"}[action]
+	return [...]string{"wait", "seal", "begin", "abort", "commit", "build", "audit", "retire", "punch", "scrub",
+		"delete", "decode", "trim", "retire leaving"}[action]
 }
 
 // Step is what to do next with a volume.
@@ -88,7 +91,8 @@ type Environment struct {
 	MoveDestinations []shard.VolumeID
 	// MovingEpoch, unless 0, is the collection epoch whose requested moves are running.
 	MovingEpoch uint64
-	// FailedActions have just failed on the volume, the latest last. Any other step precedes them, so that they starve none.
+	// FailedActions have just failed on the volume, the latest last. Any other step precedes them, so that they starve
+	// none.
 	FailedActions []Action
 }
 
@@ -102,8 +106,9 @@ func (environment Environment) IsQuarantined(volume *volumemeta.Volume, entry vo
 	return environment.Map.Restore.IsQuarantined(volume.GetShardID(entry))
 }
 
-// PrecedesCollection reports whether a collection request has closed volume to new rows. Requests after MovingEpoch close no
-// packed volume, because its seal would fail the running moves, and make the finished ones due for compaction again.
+// PrecedesCollection reports whether a collection request has closed volume to new rows. Requests after MovingEpoch
+// close no packed volume, because its seal would fail the running moves, and make the finished ones due for compaction
+// again.
 func (environment Environment) PrecedesCollection(volume *volumemeta.Volume) bool {
 	if volume.Kind == volumemeta.PackedVolume && environment.MovingEpoch != 0 {
 		return volume.CreationCollectionEpoch < environment.MovingEpoch
@@ -123,9 +128,11 @@ func Decide(state volumemeta.VolumeState, environment Environment) Step {
 	case view.Usage.LogicalBytes == 0:
 		return Step{Action: Delete}
 	case view.Operation.IsRepair():
-		return selectRule(view, decideAbort, decideUrgentAudit, decideProgress, decidePunch, decideAudit, decideTrim, decideScrub)
+		return selectRule(view, decideAbort, decideUrgentAudit, decideProgress, decidePunch, decideAudit, decideTrim,
+			decideScrub)
 	case view.Operation != nil && view.Operation.IsBuilt:
-		return selectRule(view, decideAbort, decidePunch, decideUrgentAudit, decideProgress, decideAudit, decideTrim, decideScrub)
+		return selectRule(view, decideAbort, decidePunch, decideUrgentAudit, decideProgress, decideAudit, decideTrim,
+			decideScrub)
 	case view.Operation != nil:
 		return selectRule(view, decideAbort, decidePunch, decideAudit, decideTrim, decideProgress, decideScrub)
 	default:
@@ -138,8 +145,8 @@ func decideWithoutOperation(view *volumeView, conversionRule rule) Step {
 		decideDrain, decideRelocation, decideRetireOfCopies, conversionRule, decideRetire, decideScrub)
 }
 
-// DecideWithoutConversion returns the step of a sealed volume that ends its operation and begins no conversion. It serves
-// only reports, because a conversion that cannot begin holds back no other work.
+// DecideWithoutConversion returns the step of a sealed volume that ends its operation and begins no conversion. It
+// serves only reports, because a conversion that cannot begin holds back no other work.
 func DecideWithoutConversion(state volumemeta.VolumeState, environment Environment) *Step {
 	state.Operation = nil
 	step := decideWithoutOperation(&volumeView{environment, state}, func(*volumeView) Step { return Step{} })
@@ -147,8 +154,8 @@ func DecideWithoutConversion(state volumemeta.VolumeState, environment Environme
 	return &step
 }
 
-// selectRule is selectStep, except that the steps of FailedActions come last, in that order. Each rule must therefore be
-// safe whether or not an earlier one has a Begin or a step with I/O.
+// selectRule is selectStep, except that the steps of FailedActions come last, in that order. Each rule must therefore
+// be safe whether or not an earlier one has a Begin or a step with I/O.
 func selectRule(view *volumeView, rules ...rule) Step {
 	if len(view.FailedActions) == 0 {
 		return selectStep(view, rules...)
@@ -167,7 +174,8 @@ func selectRule(view *volumeView, rules ...rule) Step {
 	})
 }
 
-// getFailureIndex returns the index of action in FailedActions, or -1. A Begin counts as its Build, whose failure may abort the operation.
+// getFailureIndex returns the index of action in FailedActions, or -1. A Begin counts as its Build, whose failure may
+// abort the operation.
 func getFailureIndex(view *volumeView, action Action) int {
 	if action == Begin {
 		action = Build
@@ -175,12 +183,13 @@ func getFailureIndex(view *volumeView, action Action) int {
 	return slices.Index(view.FailedActions, action)
 }
 
-// AwaitsRepairStep reports whether a relocation, a Decode step, the scrub of unverified shards or the retirement of rebuilt
-// ones is possible, whatever the volume has to do first.
+// AwaitsRepairStep reports whether a relocation, a Decode step, the scrub of unverified shards or the retirement of
+// rebuilt ones is possible, whatever the volume has to do first.
 func AwaitsRepairStep(state volumemeta.VolumeState, clusterMap *cluster.Map) bool {
 	view := &volumeView{Environment: Environment{Map: clusterMap}, VolumeState: state}
 	isUnverified := view.IsSealed && view.Verified.Time.IsZero() && !slices.ContainsFunc(view.Shards, view.isUnhealthy)
-	return !decideRelocation(view).IsIdle() || view.Operation == nil && (isUnverified || decideDecode(view).Action == Decode || decideRetireOfCopies(view).Action != Wait)
+	return !decideRelocation(view).IsIdle() || view.Operation == nil &&
+		(isUnverified || decideDecode(view).Action == Decode || decideRetireOfCopies(view).Action != Wait)
 }
 
 // Classify is Decide for a scheduler, which needs no Step.Next. It assumes that the repair of a node that is gone

@@ -178,12 +178,15 @@ func TestColocatedSlotsAreRelocatedBeforeMerge(t *testing.T) {
 }
 
 func TestColocatedSlotsConvertToAnotherParityCount(t *testing.T) {
-	for from, to := range map[erasure.Profile]erasure.Profile{newProfile(6, 2): wideProfile, narrowProfile: newProfile(12, 2)} {
+	for from, to := range map[erasure.Profile]erasure.Profile{
+		newProfile(6, 2): wideProfile, narrowProfile: newProfile(12, 2),
+	} {
 		m := newModel(t, modelOptions{basis: erasure.Nested, profile: from, nodeCount: 9, rackCount: 1})
 		m.addNodes(to.DataCount+to.ParityCount-9, 1)
 		m.convertTo(to)
 		m.runThrough(planner.Commit)
-		require.Equal(t, to, m.record.Profile, "a separate relocation may put two chunks of a %s stripe on a node", from)
+		require.Equal(t, to, m.record.Profile, "a separate relocation may put two chunks of a %s stripe on a node",
+			from)
 		m.checkConvergence(to)
 	}
 }
@@ -276,7 +279,8 @@ func TestRepairMovesDataSlotToFreeNodeForParity(t *testing.T) {
 				m.crashNode(m.getSlotNode(dataSlotCount + lostCount%3))
 				m.syncMaps(cluster.NodeLost)
 				m.checkConvergence(narrowProfile)
-				require.Equal(t, 3, planner.GetFaultTolerance(m.cachedMap, m.readVolumeState()), "%d nodes remain", 14-lostCount)
+				require.Equal(t, 3, planner.GetFaultTolerance(m.cachedMap, m.readVolumeState()), "%d nodes remain",
+					14-lostCount)
 			}
 		}
 	}

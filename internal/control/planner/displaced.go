@@ -13,14 +13,16 @@ import (
 	"restripe/internal/shard"
 )
 
-// listDisplacedByRepair returns the retiring shards on permanent nodes whose role a current shard has in another domain.
-// A repair never waits for the failure domain. The shards that it replaces restore that tolerance without a copy, from
-// the moment that their nodes return.
+// listDisplacedByRepair returns the retiring shards on permanent nodes whose role a current shard has in another
+// domain. A repair never waits for the failure domain. The shards that it replaces restore that tolerance without a
+// copy, from the moment that their nodes return.
 func listDisplacedByRepair(volume *volumemeta.Volume, clusterMap *cluster.Map) []volumemeta.Shard {
 	if len(volume.Retiring) == 0 || clusterMap.SurvivesFailureDomain(volume) {
 		return nil
 	}
-	getDomain := func(entry volumemeta.Shard) domainID { return getDomainID(clusterMap, entry, clusterMap.FailureDomain) }
+	getDomain := func(entry volumemeta.Shard) domainID {
+		return getDomainID(clusterMap, entry, clusterMap.FailureDomain)
+	}
 	return filterShards(filterRecoverableShards(clusterMap, volume.Retiring), func(entry volumemeta.Shard) bool {
 		isCopyInOtherDomain := func(current volumemeta.Shard) bool {
 			return current.Role == entry.Role && getDomain(current) != getDomain(entry)
@@ -37,7 +39,9 @@ func survivesWithDisplacedShards(view *volumeView, slots []placement.Node, displ
 
 // needsDisplacedParity reports whether the displaced shards include old parity, which only RetiringProfile can keep.
 func needsDisplacedParity(view *volumeView) bool {
-	return slices.ContainsFunc(listDisplacedShards(&view.Volume, view.Map), func(entry volumemeta.Shard) bool { return !containsRole(view.Shards, entry) })
+	return slices.ContainsFunc(listDisplacedShards(&view.Volume, view.Map), func(entry volumemeta.Shard) bool {
+		return !containsRole(view.Shards, entry)
+	})
 }
 
 // awaitRelocation returns the step of a volume whose displaced shards hold back its retirement.
@@ -46,8 +50,10 @@ func awaitRelocation(view *volumeView) Step {
 		return step
 	}
 	displaced := listDisplacedShards(&view.Volume, view.Map)
-	if index := slices.IndexFunc(displaced, func(entry volumemeta.Shard) bool { return !view.isUp(entry) }); index >= 0 {
-		return newWait(fmt.Errorf("the replaced shards stay until the volume has been relocated: node %s is down", view.getNodeName(displaced[index].Node)))
+	index := slices.IndexFunc(displaced, func(entry volumemeta.Shard) bool { return !view.isUp(entry) })
+	if index >= 0 {
+		return newWait(fmt.Errorf("the replaced shards stay until the volume has been relocated: node %s is down",
+			view.getNodeName(displaced[index].Node)))
 	}
 	return newWait(errors.New("the replaced shards stay until the volume has been relocated"))
 }
@@ -60,11 +66,13 @@ func findOriginalSlots(view *volumeView) (slots []placement.Node, isBetter bool)
 	}
 	slots = view.assignSlots(view.listSlots(), filterShards(displaced, view.Map.IsShardHealthy))
 	return slots, placement.Evaluate(view.Code.DataSlots, view.Profile, slots).HasDistinctNodes &&
-		placement.GetToleratedDomain(view.Code.DataSlots, view.Profile, slots) > view.Map.GetToleratedDomain(&view.Volume)
+		placement.GetToleratedDomain(view.Code.DataSlots, view.Profile,
+			slots) > view.Map.GetToleratedDomain(&view.Volume)
 }
 
-// decideMoveToOriginalDomains moves a slot that a repair had to place against preferOriginalDomains, once a suitable node has joined.
-// The shard that it replaces is displaced too, so the volume survives from then on, and the move is not repeated.
+// decideMoveToOriginalDomains moves a slot that a repair had to place against preferOriginalDomains, once a suitable
+// node has joined. The shard that it replaces is displaced too, so the volume survives from then on, and the move is
+// not repeated.
 func decideMoveToOriginalDomains(view *volumeView) Step {
 	displaced, slots := listDisplacedByRepair(&view.Volume, view.Map), view.listSlots()
 	if len(displaced) == 0 || survivesWithDisplacedShards(view, slots, displaced) {

@@ -28,7 +28,8 @@ type topologySimulator struct {
 	domainIndexes map[topology.NodeID]int
 	domainCount   int
 	cohorts       []string
-	// isToleranceRequired is set once all policies outside a wave have fitted the nodes that are up. No event clears it.
+	// isToleranceRequired is set once all policies outside a wave have fitted the nodes that are up. No event clears
+	// it.
 	isToleranceRequired bool
 	backupVolume        volumemeta.Volume
 	backupMap           *cluster.Map
@@ -52,21 +53,26 @@ func TestFailureDomainProperties(t *testing.T) {
 			if s.runHistory(1 + int(seed)%topologyEventCount); s.violation == "" {
 				return
 			}
-			if violationCounts[s.violation]++; violationCounts[s.violation] == 1 || len(s.history) < len(shortestHistories[s.violation]) {
+			if violationCounts[s.violation]++; violationCounts[s.violation] == 1 ||
+				len(s.history) < len(shortestHistories[s.violation]) {
 				shortestHistories[s.violation] = s.history
 			}
 		})
 	}
 	for _, violation := range slices.Sorted(maps.Keys(violationCounts)) {
-		t.Errorf("%d of %d seeds: %s\n%s", violationCounts[violation], *seedCount, violation, strings.Join(shortestHistories[violation], "; "))
+		t.Errorf("%d of %d seeds: %s\n%s", violationCounts[violation], *seedCount, violation,
+			strings.Join(shortestHistories[violation], "; "))
 	}
 }
 
 func newTopologySimulator(t *testing.T, seed uint64) *topologySimulator {
 	random := rand.New(rand.NewPCG(seed, 2))
-	s := &topologySimulator{usesRacks: random.IntN(2) == 0, domainIndexes: map[topology.NodeID]int{}, domainCount: 3 + random.IntN(4)}
+	s := &topologySimulator{
+		usesRacks: random.IntN(2) == 0, domainIndexes: map[topology.NodeID]int{}, domainCount: 3 + random.IntN(4),
+	}
 	options := modelOptions{
-		basis: pickElement(random, allBases), profile: pickElement(random, []erasure.Profile{narrowProfile, wideProfile}),
+		basis:     pickElement(random, allBases),
+		profile:   pickElement(random, []erasure.Profile{narrowProfile, wideProfile}),
 		nodeCount: 15 + random.IntN(12), rackCount: 1, seed: seed,
 	}
 	s.cohorts = []string{cohortName, otherCohortName}[:1+random.IntN(2)]
@@ -95,7 +101,8 @@ func (s *topologySimulator) recordViolation(violation string) {
 }
 
 func (s *topologySimulator) assignDomain(node *modelNode, domainIndex int) {
-	s.domainIndexes[node.ID], node.Address, node.Rack = domainIndex, fmt.Sprintf("host%d:%d", domainIndex, node.ID), "rack0"
+	s.domainIndexes[node.ID], node.Address, node.Rack = domainIndex, fmt.Sprintf("host%d:%d", domainIndex, node.ID),
+		"rack0"
 	if s.usesRacks {
 		node.Rack = fmt.Sprint("rack", domainIndex)
 	}
@@ -118,7 +125,8 @@ func (s *topologySimulator) runHistory(eventCount int) {
 	switch {
 	case s.isToleranceRequired && s.canPlaceStripe(narrowProfile) && !isTolerant:
 		s.recordViolation("convergence: the volume does not regain its tolerance")
-	case isPolicyBinding && s.record.Profile != policy.Profile && (!s.isToleranceRequired || s.canPlaceStripe(policy.Profile)):
+	case isPolicyBinding && s.record.Profile != policy.Profile &&
+		(!s.isToleranceRequired || s.canPlaceStripe(policy.Profile)):
 		s.recordViolation(fmt.Sprint("policy: the volume does not reach its policy: ", step.Err))
 	case s.record.ContainsShard(func(entry volumemeta.Shard) bool { return s.getNode(entry.Node).intent.IsDraining }):
 		s.recordViolation(fmt.Sprint("drain: an accepted drain does not finish: ", step.Err))
@@ -137,8 +145,10 @@ func (s *topologySimulator) runUntilIdle() planner.Step {
 		}
 		w.runRemainingPhases()
 		isNewlyFatal := func(domainIndex int) bool { return !slices.Contains(fatalBefore, domainIndex) }
-		if s.isToleranceRequired && slices.ContainsFunc(s.listFatalDomains(s.record.ListCommittedShards()), isNewlyFatal) {
-			s.recordViolation(fmt.Sprintf("release: step %q makes the loss of a domain fatal, tolerant before=%v", w.step.Action, len(fatalBefore) == 0))
+		if s.isToleranceRequired && slices.ContainsFunc(s.listFatalDomains(s.record.ListCommittedShards()),
+			isNewlyFatal) {
+			s.recordViolation(fmt.Sprintf("release: step %q makes the loss of a domain fatal, tolerant before=%v",
+				w.step.Action, len(fatalBefore) == 0))
 		}
 	}
 	s.recordViolation("livelock")
@@ -150,7 +160,8 @@ func (s *topologySimulator) listFatalDomains(shards []volumemeta.Shard) (fatal [
 	for domainIndex := range s.domainCount {
 		remaining := slices.DeleteFunc(slices.Clone(shards), func(entry volumemeta.Shard) bool {
 			node := s.getNode(entry.Node)
-			return node.isReplaced || node.files[entry.Number].getValidRows()&1 == 0 || s.domainIndexes[node.ID] == domainIndex
+			return node.isReplaced || node.files[entry.Number].getValidRows()&1 == 0 ||
+				s.domainIndexes[node.ID] == domainIndex
 		})
 		if !isDecodable(remaining, dataSlotCount, nil) {
 			fatal = append(fatal, domainIndex)
@@ -160,7 +171,9 @@ func (s *topologySimulator) listFatalDomains(shards []volumemeta.Shard) (fatal [
 }
 
 func (s *topologySimulator) listMembers() []*modelNode {
-	return slices.DeleteFunc(slices.Clone(s.nodes), func(node *modelNode) bool { return node.isReplaced || node.intent.IsDraining })
+	return slices.DeleteFunc(slices.Clone(s.nodes), func(node *modelNode) bool {
+		return node.isReplaced || node.intent.IsDraining
+	})
 }
 
 func (s *topologySimulator) canPlaceStripe(profile erasure.Profile) bool {
@@ -207,7 +220,8 @@ func (s *topologySimulator) convertPolicy() {
 
 func (s *topologySimulator) stopNodes() {
 	ids := s.selectNodes()
-	if !isDecodable(s.listReadableChunks(0), dataSlotCount, ids) || !isDecodable(s.listReadableChunks(1), s.usedSlots[1], ids) {
+	if !isDecodable(s.listReadableChunks(0), dataSlotCount, ids) ||
+		!isDecodable(s.listReadableChunks(1), s.usedSlots[1], ids) {
 		return
 	}
 	s.recordEvent("stop %d", ids)
@@ -227,7 +241,8 @@ func (s *topologySimulator) startAllNodes() {
 
 func (s *topologySimulator) isRemovalAccepted(ids []topology.NodeID) bool {
 	remaining := s.rootMap.PreviewNodes(ids, cluster.NewDrainChange(true))
-	return len(ids) > 0 && len(s.listMembers())-len(ids) >= wideProfile.GetWidth() && reconfig.CheckRequiredDomains(remaining, s.rootMap) == nil
+	return len(ids) > 0 && len(s.listMembers())-len(ids) >= wideProfile.GetWidth() &&
+		reconfig.CheckRequiredDomains(remaining, s.rootMap) == nil
 }
 
 func (s *topologySimulator) removeDeadNodes() {
@@ -288,7 +303,8 @@ func (s *topologySimulator) restoreBackup() {
 	}
 	for _, entry := range s.record.ListCommittedShards() {
 		if !restored.HasShard(entry.Number) {
-			restored.Retiring = append(restored.Retiring, volumemeta.Shard{Number: entry.Number, Role: entry.Role, Node: entry.Node, HasMissedScrub: true})
+			restored.Retiring = append(restored.Retiring,
+				volumemeta.Shard{Number: entry.Number, Role: entry.Role, Node: entry.Node, HasMissedScrub: true})
 			if !entry.Role.IsData() && int(entry.Role.End-entry.Role.Start) < restored.Profile.DataCount {
 				restored.RetiringProfile = new(narrowProfile)
 			}
@@ -297,7 +313,8 @@ func (s *topologySimulator) restoreBackup() {
 	config := s.backupMap.Config
 	config.FailureDomain = s.rootMap.FailureDomain
 	config.Restore.Epoch = s.rootMap.Restore.Epoch + 1
-	restored.Verified, restored.ShardCount = volumemeta.ScrubMark{}, uint32(config.Restore.Epoch)*firstRestoredShardNumber
+	restored.Verified = volumemeta.ScrubMark{}
+	restored.ShardCount = uint32(config.Restore.Epoch) * firstRestoredShardNumber
 	s.record.Volume = restored
 	s.publishConfig(config)
 	for _, node := range s.nodes {

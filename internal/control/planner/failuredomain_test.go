@@ -99,7 +99,9 @@ var widePolicyCauses = map[string]func(*model, *cluster.Config){
 	},
 	"copy from another cohort": func(m *model, next *cluster.Config) {
 		m.record.IsNarrowed = true
-		next.Policies = map[string]cluster.Policy{cohortName: {Profile: wideProfile}, otherCohortName: {Profile: narrowProfile}}
+		next.Policies = map[string]cluster.Policy{
+			cohortName: {Profile: wideProfile}, otherCohortName: {Profile: narrowProfile},
+		}
 	},
 	"copy during a wave": func(m *model, next *cluster.Config) {
 		m.record.IsNarrowed = true

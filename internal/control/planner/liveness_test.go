@@ -29,7 +29,8 @@ func newNarrowedModel(t *testing.T, options modelOptions, hostSizes []int) *mode
 	m := newModel(t, options)
 	for index, nodeIndex := range m.random.Perm(len(m.nodes)) {
 		node, hostIndex := m.nodes[nodeIndex], hostIndexes[index]
-		node.Address, node.Rack = fmt.Sprintf("host%d:%d", hostIndex, index), fmt.Sprintf("rack%d", hostIndex%options.rackCount)
+		node.Address = fmt.Sprintf("host%d:%d", hostIndex, index)
+		node.Rack = fmt.Sprintf("rack%d", hostIndex%options.rackCount)
 	}
 	m.rootMap.Settings.DefaultProfile, m.record.IsNarrowed, m.now = wideProfile, true, m.now.Add(time.Minute)
 	m.rootMap.FailureDomain = placement.NodeDomain
@@ -50,12 +51,15 @@ func TestMergeAndRelocationDoNotUndoEachOther(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
 	}
-	for _, hostSizes := range [][]int{{6, 5, 4}, {5, 5, 5}, {8, 8}, {4, 4, 4, 4}, {9, 3, 3}, {7, 4, 2, 1, 1}, {4, 4, 4, 4, 4}} {
+	for _, hostSizes := range [][]int{
+		{6, 5, 4}, {5, 5, 5}, {8, 8}, {4, 4, 4, 4}, {9, 3, 3}, {7, 4, 2, 1, 1}, {4, 4, 4, 4, 4},
+	} {
 		for _, profile := range []erasure.Profile{narrowProfile, newProfile(4, 3), newProfile(3, 3)} {
 			for rackCount := 1; rackCount <= len(hostSizes); rackCount++ {
 				t.Run(fmt.Sprintf("%s on hosts %v in %d racks", profile, hostSizes, rackCount), func(t *testing.T) {
 					for seed := range uint64(8) {
-						m := newNarrowedModel(t, modelOptions{basis: allBases[seed%2], profile: profile, rackCount: rackCount, seed: seed}, hostSizes)
+						m := newNarrowedModel(t, modelOptions{basis: allBases[seed%2], profile: profile,
+							rackCount: rackCount, seed: seed}, hostSizes)
 						m.requireBoundedCommits()
 						m.checkConvergence(wideProfile)
 					}
@@ -67,7 +71,8 @@ func TestMergeAndRelocationDoNotUndoEachOther(t *testing.T) {
 
 func TestMergeIntoAnotherCohortIsNotUndone(t *testing.T) {
 	for seed := range uint64(64) {
-		m := newNarrowedModel(t, modelOptions{basis: erasure.Nested, profile: narrowProfile, rackCount: 1, seed: seed}, []int{6, 5, 4})
+		m := newNarrowedModel(t, modelOptions{basis: erasure.Nested, profile: narrowProfile, rackCount: 1, seed: seed},
+			[]int{6, 5, 4})
 		m.setFailureDomain(placement.HostDomain)
 		m.requireBoundedCommits()
 		m.requireToleratedDomain(placement.HostDomain)
@@ -90,7 +95,8 @@ func TestMergeIntoAnotherCohortIsNotUndone(t *testing.T) {
 
 func TestPausedMergeDoesNotDelayHostTolerance(t *testing.T) {
 	for seed := range uint64(8) {
-		m := newNarrowedModel(t, modelOptions{basis: erasure.Separate, profile: narrowProfile, rackCount: 1, seed: seed}, []int{6, 5, 4})
+		m := newNarrowedModel(t, modelOptions{basis: erasure.Separate, profile: narrowProfile, rackCount: 1,
+			seed: seed}, []int{6, 5, 4})
 		m.convertTo(wideProfile)
 		m.runThrough(planner.Begin)
 		require.NoError(t, m.setWaveState(cluster.WavePaused))

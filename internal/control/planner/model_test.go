@@ -78,7 +78,8 @@ type model struct {
 	// usedSlots has the used slot count of each row ever written.
 	usedSlots           []int
 	liveRows, freedRows rowSet
-	// uncommittedRows have been written by a move that may still commit. Faults count against them as against live rows.
+	// uncommittedRows have been written by a move that may still commit. Faults count against them as against live
+	// rows.
 	uncommittedRows rowSet
 	// destroyedRows has, by shard number, the rows that injected faults have destroyed.
 	destroyedRows map[uint32]rowSet
@@ -103,23 +104,28 @@ type modelOptions struct {
 
 // newModel returns an open volume with three rows. With fewer nodes than slots, slots i and i+6 share a node.
 func newModel(t *testing.T, options modelOptions) *model {
-	code := erasure.Code{DataSlots: dataSlotCount, ParitySlots: max(3, options.profile.ParityCount), Basis: options.basis}
+	code := erasure.Code{
+		DataSlots: dataSlotCount, ParitySlots: max(3, options.profile.ParityCount), Basis: options.basis,
+	}
 	m := &model{
 		t: t, random: rand.New(rand.NewPCG(options.seed, 0)), now: time.Unix(1<<30, 0), rootMap: &cluster.Map{},
-		writeFailures: map[topology.NodeID]string{}, destroyedRows: map[uint32]rowSet{}, corruptionTimes: map[uint32]time.Time{},
+		writeFailures: map[topology.NodeID]string{}, destroyedRows: map[uint32]rowSet{},
+		corruptionTimes: map[uint32]time.Time{},
 		corruptionWaves: map[uint32]uint64{}, eventCounts: map[string]int{},
 	}
 	m.rootMap.Settings = metadata.Settings{Code: code, DefaultProfile: options.profile, ScrubInterval: scrubInterval}
 	m.addNodes(options.nodeCount, options.rackCount)
 	volume := volumemeta.Volume{
-		ID: shard.VolumeID(options.seed + 1), Code: code, Profile: options.profile, CreatedAt: m.now, Verified: volumemeta.ScrubMark{Time: m.now},
+		ID: shard.VolumeID(options.seed + 1), Code: code, Profile: options.profile, CreatedAt: m.now,
+		Verified: volumemeta.ScrubMark{Time: m.now},
 	}
 	for _, role := range code.ListRoles(options.profile) {
 		index := code.GetSlot(role)
 		if options.nodeCount < dataSlotCount+options.profile.ParityCount && index >= dataSlotCount/2 {
 			index -= dataSlotCount / 2
 		}
-		volume.Shards = append(volume.Shards, volumemeta.Shard{Number: volume.ShardCount, Role: role, Node: m.nodes[index].ID, AuditedEpoch: 1})
+		volume.Shards = append(volume.Shards,
+			volumemeta.Shard{Number: volume.ShardCount, Role: role, Node: m.nodes[index].ID, AuditedEpoch: 1})
 		volume.ShardCount++
 	}
 	m.record = volumemeta.VersionedVolume{Volume: volume, Version: 1}

@@ -11,8 +11,8 @@ import (
 
 // A move is an operation that copies healthy shards to other nodes. The originals retire like any replaced shard.
 
-// PlanDrain returns the step that would begin to move a volume off its draining nodes, whatever else it is doing. If the
-// other nodes cannot place the volume's profile, that step follows its conversion to the fitted one.
+// PlanDrain returns the step that would begin to move a volume off its draining nodes, whatever else it is doing. If
+// the other nodes cannot place the volume's profile, that step follows its conversion to the fitted one.
 func PlanDrain(state volumemeta.VolumeState, environment Environment) Step {
 	view := &volumeView{Environment: environment, VolumeState: state}
 	step := decideDrain(view)
@@ -38,16 +38,19 @@ func decideDrain(view *volumeView) Step {
 	if err != nil {
 		return newWait(view.newPlacementError("too few other nodes with free space: %w", err))
 	}
-	if preferred := newPlacer(view).preferOriginalDomains(qos.ClassConversion, vacated, slots); !slices.Equal(preferred, slots) {
+	preferred := newPlacer(view).preferOriginalDomains(qos.ClassConversion, vacated, slots)
+	if !slices.Equal(preferred, slots) {
 		if step := beginDrain(view, preferred); step.Action == Begin {
 			return step
 		}
 	}
 	step := beginDrain(view, slots)
-	if step.Action != Wait || placement.GetToleratedDomain(view.Code.DataSlots, view.Profile, slots) >= view.Map.GetToleratedDomain(&view.Volume) {
+	if step.Action != Wait || placement.GetToleratedDomain(view.Code.DataSlots, view.Profile,
+		slots) >= view.Map.GetToleratedDomain(&view.Volume) {
 		return step
 	}
-	// A parity slot needs a node without a data slot. If that node's rack or host has ParityCount chunks of a stripe, data slots must leave it.
+	// A parity slot needs a node without a data slot. If that node's rack or host has ParityCount chunks of a stripe,
+	// data slots must leave it.
 	return newPlacer(view).retryForDataSlots(view.Profile, func(nodes *placer) Step {
 		relocated, isBetter := placement.Relocate(nodes.newPlacementRequest(qos.ClassConversion, view.Profile, slots))
 		if !isBetter {
@@ -84,12 +87,15 @@ func isMoveObsolete(view *volumeView, operation *volumemeta.Operation) bool {
 	if operation.Move == volumemeta.DrainMove {
 		isRequested = slices.ContainsFunc(view.Shards, func(entry volumemeta.Shard) bool {
 			return view.isDraining(entry) && !slices.Contains(operation.Kept, entry.Number)
-		}) || slices.ContainsFunc(listUnreplacedParity(view), func(entry volumemeta.Shard) bool { return containsRole(operation.Pending, entry) })
+		}) || slices.ContainsFunc(listUnreplacedParity(view), func(entry volumemeta.Shard) bool {
+			return containsRole(operation.Pending, entry)
+		})
 	}
 	return !isRequested || slices.ContainsFunc(operation.Pending, view.isOutOfService)
 }
 
 // isPreempted reports whether a conversion or a move must make way for a repair, or a paused conversion for a drain.
 func isPreempted(view *volumeView, operation *volumemeta.Operation) bool {
-	return !operation.IsRepair() && decideRepair(view).Action != Wait || view.isPaused(operation) && decideDrain(view).Action != Wait
+	return !operation.IsRepair() && decideRepair(view).Action != Wait ||
+		view.isPaused(operation) && decideDrain(view).Action != Wait
 }

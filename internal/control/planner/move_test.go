@@ -35,7 +35,9 @@ func (m *model) setRebalance(isRunning bool) {
 func (m *model) startRebalanceWorker() *worker {
 	balance, w := planner.Balance{}, m.startWorker()
 	for _, node := range m.nodes {
-		balance[node.ID] = planner.NodeLoad{StoredBytes: m.random.Int64N(100 * shard.BlockSize), TargetBytes: 50 * shard.BlockSize}
+		balance[node.ID] = planner.NodeLoad{
+			StoredBytes: m.random.Int64N(100 * shard.BlockSize), TargetBytes: 50 * shard.BlockSize,
+		}
 	}
 	w.step, _ = planner.NewRebalancer(w.environment, balance).PlanMove(w.state)
 	return w
@@ -43,11 +45,15 @@ func (m *model) startRebalanceWorker() *worker {
 
 func (m *model) requireNoShardOn(node *modelNode) {
 	m.t.Helper()
-	require.False(m.t, slices.ContainsFunc(m.record.ListAllShards(), func(entry volumemeta.Shard) bool { return entry.Node == node.ID }), node.Name)
+	require.False(m.t, slices.ContainsFunc(m.record.ListAllShards(), func(entry volumemeta.Shard) bool {
+		return entry.Node == node.ID
+	}), node.Name)
 }
 
 func newMoveModel(t *testing.T, profile erasure.Profile, nodeCount, rackCount int) *model {
-	return newModel(t, modelOptions{basis: erasure.Nested, profile: profile, nodeCount: nodeCount, rackCount: rackCount})
+	return newModel(t, modelOptions{
+		basis: erasure.Nested, profile: profile, nodeCount: nodeCount, rackCount: rackCount,
+	})
 }
 
 func TestDrainCopiesAtFullRedundancy(t *testing.T) {
@@ -101,7 +107,9 @@ func TestDrainIsBlockedWithTheReason(t *testing.T) {
 
 func TestDrainMovesOtherSlotsToKeepTheToleratedDomain(t *testing.T) {
 	// The groups are the nodes of two stripes, of the parity slots, and those without a slot.
-	for _, labels := range []string{"aabbcc" + "aabbcc" + "abc" + "a", "aaabcd" + "aaabcd" + "bcd" + "aa", "aaabcd" + "bbccdd" + "bcd" + "a"} {
+	for _, labels := range []string{
+		"aabbcc" + "aabbcc" + "abc" + "a", "aaabcd" + "aaabcd" + "bcd" + "aa", "aaabcd" + "bbccdd" + "bcd" + "a",
+	} {
 		for _, domain := range []placement.Domain{placement.RackDomain, placement.HostDomain} {
 			for slot := range dataSlotCount + narrowProfile.ParityCount {
 				t.Run(fmt.Sprintf("%s/%s/slot %d", labels, domain, slot), func(t *testing.T) {
@@ -122,7 +130,8 @@ func TestDrainMovesOtherSlotsToNodesWithoutRoomForParity(t *testing.T) {
 	m.checkDrainKeepsTolerance(m.getSlotNode(dataSlotCount+2), placement.RackDomain)
 }
 
-// newLabelledModel returns a volume of narrowProfile, with one node for each letter of labels, which names its rack or its host.
+// newLabelledModel returns a volume of narrowProfile, with one node for each letter of labels, which names its rack or
+// its host.
 func newLabelledModel(t *testing.T, domain placement.Domain, labels string) *model {
 	m := newMoveModel(t, narrowProfile, len(labels), 1)
 	for index, node := range m.nodes {
@@ -134,7 +143,8 @@ func newLabelledModel(t *testing.T, domain placement.Domain, labels string) *mod
 	return m
 }
 
-// checkDrainKeepsTolerance drains node, and requires after each step that the volume survives the loss of a domain or of 3 nodes.
+// checkDrainKeepsTolerance drains node, and requires after each step that the volume survives the loss of a domain or
+// of 3 nodes.
 func (m *model) checkDrainKeepsTolerance(node *modelNode, domain placement.Domain) {
 	node.intent = drainIntent
 	m.syncMaps(cluster.NodeDown)

@@ -16,9 +16,13 @@ import (
 // Only a repair goes on with a draining target that has no slot of the volume.
 func hasFailedTarget(view *volumeView, operation *volumemeta.Operation) bool {
 	return slices.ContainsFunc(operation.Pending, func(entry volumemeta.Shard) bool {
-		hasSlot := slices.ContainsFunc(view.Shards, func(current volumemeta.Shard) bool { return current.Node == entry.Node })
-		return view.isDraining(entry) && !hasSlot && !operation.IsRepair() || entry.Damage != volumemeta.Intact || view.hasWriteFailure(entry.Node) ||
-			view.Map.Nodes[entry.Node].GetShardState().NeedsRebuild() || !view.isUp(entry) && operation.Class == qos.ClassRepair && !canWaitForTarget(view, entry)
+		hasSlot := slices.ContainsFunc(view.Shards, func(current volumemeta.Shard) bool {
+			return current.Node == entry.Node
+		})
+		return view.isDraining(entry) && !hasSlot && !operation.IsRepair() || entry.Damage != volumemeta.Intact ||
+			view.hasWriteFailure(entry.Node) ||
+			view.Map.Nodes[entry.Node].GetShardState().NeedsRebuild() ||
+			!view.isUp(entry) && operation.Class == qos.ClassRepair && !canWaitForTarget(view, entry)
 	})
 }
 
@@ -31,10 +35,12 @@ func isObsolete(view *volumeView, operation *volumemeta.Operation) bool {
 	if operation.IsMove() {
 		return isMoveObsolete(view, operation)
 	}
-	return operation.Class == qos.ClassConversion && (view.Map.GetTargetProfile(&view.Volume) != operation.Profile || view.Profile == operation.Profile)
+	return operation.Class == qos.ClassConversion &&
+		(view.Map.GetTargetProfile(&view.Volume) != operation.Profile || view.Profile == operation.Profile)
 }
 
-// shouldAbortOperation is false for a conversion whose failed targets are all lost and about to be repaired; see replaceLostTargets.
+// shouldAbortOperation is false for a conversion whose failed targets are all lost and about to be repaired; see
+// replaceLostTargets.
 func shouldAbortOperation(view *volumeView, operation *volumemeta.Operation) bool {
 	if isObsolete(view, operation) {
 		return true
@@ -43,8 +49,11 @@ func shouldAbortOperation(view *volumeView, operation *volumemeta.Operation) boo
 		return false
 	}
 	survivors := *operation
-	survivors.Pending = filterShards(operation.Pending, func(entry volumemeta.Shard) bool { return !view.Map.Nodes[entry.Node].GetShardState().NeedsRebuild() })
-	return operation.Class != qos.ClassConversion || hasFailedTarget(view, &survivors) || decideRepair(view).Action == Wait
+	survivors.Pending = filterShards(operation.Pending, func(entry volumemeta.Shard) bool {
+		return !view.Map.Nodes[entry.Node].GetShardState().NeedsRebuild()
+	})
+	return operation.Class != qos.ClassConversion || hasFailedTarget(view, &survivors) ||
+		decideRepair(view).Action == Wait
 }
 
 // decideAbort ends an operation that cannot or need not finish, and suspends a conversion that is preempted, or that
@@ -67,8 +76,8 @@ func decideAbort(view *volumeView) Step {
 	return Step{Action: Abort, Next: &suspended.Volume, NeedsStoppedJobs: true}
 }
 
-// blocksOtherRepair reports whether a repair has lost too many sources to continue, while other shards of the volume, as in
-// another stripe, could be repaired without it.
+// blocksOtherRepair reports whether a repair has lost too many sources to continue, while other shards of the volume,
+// as in another stripe, could be repaired without it.
 func blocksOtherRepair(view *volumeView, operation *volumemeta.Operation) bool {
 	if operation.IsBuilt || !MaySkipBlocks(&view.Volume, view.Map) || checkSources(view, operation) == nil {
 		return false
@@ -107,7 +116,8 @@ func replaceLostTargets(view *volumeView, next *volumemeta.Volume, slots []place
 		return
 	}
 	for index, entry := range next.Suspended.Pending {
-		if entry.Replacement != volumemeta.UnbuiltReplacement && !view.Map.Nodes[entry.Node].GetShardState().NeedsRebuild() {
+		if entry.Replacement != volumemeta.UnbuiltReplacement &&
+			!view.Map.Nodes[entry.Node].GetShardState().NeedsRebuild() {
 			continue
 		}
 		slot := view.Code.GetSlot(entry.Role)
@@ -116,8 +126,10 @@ func replaceLostTargets(view *volumeView, next *volumemeta.Volume, slots []place
 			return
 		}
 		node := topology.NodeID(slots[slot].ID)
-		if !slices.ContainsFunc(next.Operation.Pending, func(pending volumemeta.Shard) bool { return pending.Node == node }) ||
-			view.Map.Nodes[node].GetFreeBytes(shard.GrowthUse) < view.getSlotBytes(slot, view.Profile, next.Suspended.Profile) {
+		if !slices.ContainsFunc(next.Operation.Pending,
+			func(pending volumemeta.Shard) bool { return pending.Node == node }) ||
+			view.Map.Nodes[node].GetFreeBytes(shard.GrowthUse) < view.getSlotBytes(slot, view.Profile,
+				next.Suspended.Profile) {
 			next.Suspended = nil
 			return
 		}
@@ -135,8 +147,12 @@ func resumeConversion(next *volumemeta.Volume) {
 		return a.Role == b.Role && a.Node == b.Node && b.Replacement != volumemeta.UnbuiltReplacement
 	}
 	if suspended != nil && slices.EqualFunc(operation.Pending, suspended.Pending, isSameTarget) {
-		operation.Pending, operation.NextBlock, operation.IsBuilt = suspended.Pending, suspended.NextBlock, suspended.IsBuilt
-		operation.BuiltBlocks, operation.LaterSpans, operation.BuildNumber = suspended.BuiltBlocks, suspended.LaterSpans, suspended.GetBuildNumber()
+		operation.Pending = suspended.Pending
+		operation.NextBlock = suspended.NextBlock
+		operation.IsBuilt = suspended.IsBuilt
+		operation.BuiltBlocks = suspended.BuiltBlocks
+		operation.LaterSpans = suspended.LaterSpans
+		operation.BuildNumber = suspended.GetBuildNumber()
 	}
 	next.Suspended = nil
 	if !operation.IsBuilt && len(next.ListBuildTargets()) == 0 {
@@ -149,7 +165,8 @@ func decideProgress(view *volumeView) Step {
 	if view.isPaused(operation) {
 		return newWait(view.checkConversionHold())
 	}
-	if index := slices.IndexFunc(operation.Pending, func(entry volumemeta.Shard) bool { return !view.isUp(entry) }); index >= 0 {
+	index := slices.IndexFunc(operation.Pending, func(entry volumemeta.Shard) bool { return !view.isUp(entry) })
+	if index >= 0 {
 		return newWait(fmt.Errorf("node %s is down", view.getNodeName(operation.Pending[index].Node)))
 	}
 	if !operation.IsBuilt {

@@ -35,7 +35,8 @@ const (
 )
 
 // packingSimulator runs the real transactions of a tablet, and one volume simulator for each of its volumes. The tablet
-// decides which rows of a volume are live or freed. The volume's simulator seals, converts, repairs, punches and deletes it.
+// decides which rows of a volume are live or freed. The volume's simulator seals, converts, repairs, punches and
+// deletes it.
 type packingSimulator struct {
 	t      *testing.T
 	random *rand.Rand
@@ -79,14 +80,20 @@ func TestSimulationWithPacking(t *testing.T) {
 		t.Skip("slow")
 	}
 	expectedEvents := []string{
-		"moved member", "compacted member", "member dead from the start", "row dead from the start", "sealed destination", "failed write",
-		"repeated commit", "abandoned move", "source with an operation", "reader of an old copy", "pinned reader of a released copy",
+		"moved member", "compacted member", "member dead from the start", "row dead from the start",
+		"sealed destination", "failed write",
+		"repeated commit", "abandoned move", "source with an operation", "reader of an old copy",
+		"pinned reader of a released copy",
 		"commit", "retire", "punch", "delete", "node crash", "rollback", "empty disk", "corruption",
 	}
 	runSeeds(t, expectedEvents, func(t *testing.T, seed uint64) map[string]int {
-		p := &packingSimulator{t: t, random: rand.New(rand.NewPCG(seed, 2)), contents: map[string]metadata.ContentID{}, eventCounts: map[string]int{}}
+		p := &packingSimulator{
+			t: t, random: rand.New(rand.NewPCG(seed, 2)), contents: map[string]metadata.ContentID{},
+			eventCounts: map[string]int{},
+		}
 		p.leader, p.router = tablettest.StartLeaderWithRouter(t, func(host *tablet.Host) {
-			metadata.RegisterHandlers(host, func(volume *volumemeta.Volume, extent shard.Extent) (needsRebuild bool, mayRecover bool) {
+			metadata.RegisterHandlers(host, func(volume *volumemeta.Volume, extent shard.Extent) (needsRebuild bool,
+				mayRecover bool) {
 				return redundancy.IsExtentLost(new(cluster.Map), volume, extent)
 			}, nil)
 		})
@@ -94,7 +101,8 @@ func TestSimulationWithPacking(t *testing.T) {
 		_, err := p.leader.GetClock().WaitForTime(t.Context())
 		require.NoError(t, err)
 		events := repeatEvents([]weightedEvent{
-			{30, p.advanceVolume}, {8, p.putObject}, {2, p.deleteObject}, {4, p.beginMove}, {8, p.advanceMove}, {4, p.collectGarbage},
+			{30, p.advanceVolume}, {8, p.putObject}, {2, p.deleteObject}, {4, p.beginMove}, {8, p.advanceMove},
+			{4, p.collectGarbage},
 			{3, p.startReader}, {1, p.releasePin},
 		})
 		for range packingEventCount {
@@ -106,7 +114,9 @@ func TestSimulationWithPacking(t *testing.T) {
 	})
 }
 
-func callTablet[Request, Response any](p *packingSimulator, method tablet.Method[Request, Response], request Request) Response {
+func callTablet[Request, Response any](
+	p *packingSimulator, method tablet.Method[Request, Response], request Request,
+) Response {
 	response, err := method.Call(p.t.Context(), p.router, p.leader.GetID(), request)
 	require.NoError(p.t, err)
 	return response
@@ -130,7 +140,8 @@ func (p *packingSimulator) getVolume(id shard.VolumeID) *tabletVolume {
 	return p.volumes[id.GetSequence()-1]
 }
 
-// reserveRow returns the next block of an open volume of kind. The first rows of a new volume's model stay unregistered.
+// reserveRow returns the next block of an open volume of kind. The first rows of a new volume's model stay
+// unregistered.
 func (p *packingSimulator) reserveRow(kind volumemeta.VolumeKind, usedSlots int) (*tabletVolume, int64) {
 	index := slices.IndexFunc(p.volumes, func(volume *tabletVolume) bool {
 		return volume.kind == kind && !volume.record.IsSealed && len(volume.usedSlots) < maxVolumeRowCount
@@ -154,7 +165,9 @@ func (p *packingSimulator) reserveRow(kind volumemeta.VolumeKind, usedSlots int)
 
 // writeChunksOfRow reports whether every one of targets has stored its chunk.
 func (volume *tabletVolume) writeChunksOfRow(targets []volumemeta.Shard, block int64) bool {
-	return !slices.ContainsFunc(targets, func(entry volumemeta.Shard) bool { return !volume.writeChunks(entry, 1<<block) })
+	return !slices.ContainsFunc(targets, func(entry volumemeta.Shard) bool {
+		return !volume.writeChunks(entry, 1<<block)
+	})
 }
 
 func (p *packingSimulator) advanceVolume() {
@@ -176,7 +189,9 @@ func (p *packingSimulator) commitVolumeSteps(volume *tabletVolume) {
 			return volumemeta.SwapVolume(transaction, current, nil)
 		}
 		freed, err := volumemeta.ListFreedRows(transaction, volume.id, maxVolumeRowCount)
-		volumemeta.RemoveFreedRows(transaction, volume.id, slices.DeleteFunc(freed, func(row shard.Range) bool { return volume.freedRows&(1<<row.Start) != 0 }))
+		volumemeta.RemoveFreedRows(transaction, volume.id, slices.DeleteFunc(freed, func(row shard.Range) bool {
+			return volume.freedRows&(1<<row.Start) != 0
+		}))
 		if err != nil || current.IsSealed == volume.record.IsSealed {
 			return err
 		}
@@ -200,7 +215,8 @@ func (p *packingSimulator) loadRows() {
 			return state.Usage, errors.Join(liveErr, freedErr, stateErr)
 		})
 		require.Zero(p.t, volume.liveRows&volume.freedRows, "rows of volume %s are both live and freed", volume.id)
-		require.Equal(p.t, volume.liveRows != 0, usage.LogicalBytes > 0, "volume %s has rows %b and %d logical bytes", volume.id, volume.liveRows, usage.LogicalBytes)
+		require.Equal(p.t, volume.liveRows != 0, usage.LogicalBytes > 0, "volume %s has rows %b and %d logical bytes",
+			volume.id, volume.liveRows, usage.LogicalBytes)
 		require.Equal(p.t, volume.readVolumeState().Usage.BlocksByUsedSlots, usage.BlocksByUsedSlots)
 		volume.checkRows()
 	}
@@ -224,18 +240,22 @@ func (p *packingSimulator) isReadable(extent shard.Extent) bool {
 
 func (p *packingSimulator) lookUpExtent(content metadata.ContentID) shard.Extent {
 	return viewTablet(p, func(reader tablet.Reader) (extent shard.Extent, err error) {
-		err = metadata.VisitLocalPieces(reader, metadata.Object{Content: content, Size: 1}, func(piece metadata.Piece) error {
-			extent = piece.Extent
-			return nil
-		})
+		err = metadata.VisitLocalPieces(reader, metadata.Object{Content: content, Size: 1},
+			func(piece metadata.Piece) error {
+				extent = piece.Extent
+				return nil
+			})
 		return extent, err
 	})
 }
 
-// checkReaders requires an extent to stay readable for the garbage delay after its lookup, and a pinned content for ever.
+// checkReaders requires an extent to stay readable for the garbage delay after its lookup, and a pinned content for
+// ever.
 func (p *packingSimulator) checkReaders() {
 	isWithinDelay := func(reader slowReader) bool { return len(p.eventTimes)-reader.lookupEvent < garbageDelayEvents }
-	p.readers = slices.DeleteFunc(p.readers, func(reader slowReader) bool { return reader.pin.Pin == 0 && !isWithinDelay(reader) })
+	p.readers = slices.DeleteFunc(p.readers, func(reader slowReader) bool {
+		return reader.pin.Pin == 0 && !isWithinDelay(reader)
+	})
 	for _, reader := range p.readers {
 		current := p.lookUpExtent(reader.pin.Content)
 		require.True(p.t, p.isReadable(current), "a reader has lost its content")
@@ -256,10 +276,15 @@ func (p *packingSimulator) putObject() {
 		return
 	}
 	length := 1 + p.random.Int64N(shard.BlockSize)
-	address := metadata.ContentAddress{ObjectAddress: metadata.ObjectAddress{Key: p.pickKey()}, Content: metadata.NewContentID()}
+	address := metadata.ContentAddress{
+		ObjectAddress: metadata.ObjectAddress{Key: p.pickKey()}, Content: metadata.NewContentID(),
+	}
 	callTablet(p, metadata.CommitObject, metadata.CommitObjectRequest{
-		BodyRequest: metadata.BodyRequest{ContentAddress: address, Extent: &shard.Extent{Volume: volume.id, Block: block, Length: length}, EndOffset: length},
-		Object:      metadata.Object{Content: address.Content, Size: length},
+		BodyRequest: metadata.BodyRequest{
+			ContentAddress: address, Extent: &shard.Extent{Volume: volume.id, Block: block, Length: length},
+			EndOffset: length,
+		},
+		Object: metadata.Object{Content: address.Content, Size: length},
 	})
 	p.contents[address.Key] = address.Content
 	p.loadRows()
@@ -318,7 +343,9 @@ func (p *packingSimulator) beginMove() {
 	for _, volume := range p.listExistingVolumes() {
 		members = append(members, p.listMembers(volume)...)
 	}
-	p.random.Shuffle(len(members), func(left, right int) { members[left], members[right] = members[right], members[left] })
+	p.random.Shuffle(len(members), func(left, right int) {
+		members[left], members[right] = members[right], members[left]
+	})
 	if len(members) > 0 && len(p.moves) < maxMoveCount {
 		p.moves = append(p.moves, p.planMove(members[:min(len(members), 1+p.random.IntN(maxRowMemberCount))]))
 	}
@@ -339,7 +366,8 @@ func (p *packingSimulator) planMove(members []volumemeta.Member) *packingMove {
 	return move
 }
 
-// advanceMove writes a move's row, commits it, or repeats the commit as a leader would that has not learned its outcome.
+// advanceMove writes a move's row, commits it, or repeats the commit as a leader would that has not learned its
+// outcome.
 func (p *packingSimulator) advanceMove() {
 	if len(p.moves) == 0 {
 		return
@@ -399,7 +427,8 @@ func (p *packingSimulator) countMoveEvents(move *packingMove, result volumemeta.
 	}
 }
 
-// requireVolumesDrain ends the faults, and requires every volume to be deleted once its members have moved or been deleted.
+// requireVolumesDrain ends the faults, and requires every volume to be deleted once its members have moved or been
+// deleted.
 func (p *packingSimulator) requireVolumesDrain() {
 	for len(p.readers) > 0 {
 		p.releasePin()

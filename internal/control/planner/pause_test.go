@@ -29,7 +29,9 @@ func (m *model) requireCompleteCode(profile erasure.Profile) {
 	m.t.Helper()
 	for row := range m.liveRows.iterateRows() {
 		for _, role := range m.record.Code.ListRoles(profile) {
-			isReadable := slices.ContainsFunc(m.listReadableChunks(row), func(entry volumemeta.Shard) bool { return entry.Role == role })
+			isReadable := slices.ContainsFunc(m.listReadableChunks(row), func(entry volumemeta.Shard) bool {
+				return entry.Role == role
+			})
 			require.True(m.t, isReadable || !role.IsStored(m.usedSlots[row]), "row %d lacks chunk %s", row, role)
 		}
 	}
@@ -46,7 +48,9 @@ func TestPauseKeepsOldParityWhenANodeLeaves(t *testing.T) {
 			for _, target := range []erasure.Profile{wideProfile, newProfile(6, 2), newProfile(12, 2)} {
 				for _, slot := range []int{0, dataSlotCount, dataSlotCount + 2} {
 					t.Run(fmt.Sprintf("%s of slot %d in %s %s", name, slot, basis, target), func(t *testing.T) {
-						m := newModel(t, modelOptions{basis: basis, profile: narrowProfile, nodeCount: 18, rackCount: 18})
+						m := newModel(t, modelOptions{
+							basis: basis, profile: narrowProfile, nodeCount: 18, rackCount: 18,
+						})
 						node := m.getSlotNode(slot)
 						m.convertTo(target)
 						m.runUntil(planner.Retire)
@@ -153,7 +157,8 @@ func TestClosedWindowHoldsOnlyConversions(t *testing.T) {
 				require.Equal(t, planner.Step{Err: errors.New("the conversion window is closed")}, step)
 				require.Equal(t, wideProfile, m.record.Profile)
 				require.Equal(t, 3, planner.GetFaultTolerance(m.cachedMap, m.readVolumeState()))
-				require.False(t, planner.IsScrubOverdue(&m.record.Volume, planner.Environment{Map: m.cachedMap, Now: m.now}))
+				require.False(t, planner.IsScrubOverdue(&m.record.Volume,
+					planner.Environment{Map: m.cachedMap, Now: m.now}))
 				require.False(t, m.getSlotNode(7).intent.IsDraining)
 				m.setWindowClosed(false)
 				step = m.runUntil(planner.Wait)

@@ -39,10 +39,14 @@ func (p *placer) getOfferedBytes(id topology.NodeID, class qos.Class) int64 {
 }
 
 // newPlacementRequest offers the nodes on which class has room for any one slot of profile. An open volume is offered
-// only nodes that a new volume may use too, because each of its successors would otherwise be sealed for the same reason.
-func (p *placer) newPlacementRequest(class qos.Class, profile erasure.Profile, slots []placement.Node) placement.Request {
+// only nodes that a new volume may use too, because each of its successors would otherwise be sealed for the same
+// reason.
+func (p *placer) newPlacementRequest(
+	class qos.Class, profile erasure.Profile, slots []placement.Node,
+) placement.Request {
 	request := placement.Request{
-		DataSlots: p.Code.DataSlots, Profile: profile, Current: slots, Random: rand.New(rand.NewPCG(uint64(p.ID), p.Version)),
+		DataSlots: p.Code.DataSlots, Profile: profile, Current: slots,
+		Random: rand.New(rand.NewPCG(uint64(p.ID), p.Version)),
 	}
 	isCandidate := p.newCandidateFilter(class, profile)
 	request.Candidates = make([]placement.Node, 0, len(p.Map.Nodes))
@@ -74,9 +78,11 @@ func (p *placer) newCandidateFilter(class qos.Class, profile erasure.Profile) fu
 }
 
 // overridesConversion reports whether a slot on a node would give the volume a more durable target profile than target.
-// A rebalance would return the slot, and the conversion would move it again. A conversion that only adds tolerance may use any node.
+// A rebalance would return the slot, and the conversion would move it again. A conversion that only adds tolerance may
+// use any node.
 func (p *placer) overridesConversion(id topology.NodeID, target erasure.Profile) bool {
-	return lowersTolerance(p.Profile, target) && cluster.CombineProfiles(target, p.Map.GetNodeTargetProfile(&p.Volume, id)) != target
+	return lowersTolerance(p.Profile, target) &&
+		cluster.CombineProfiles(target, p.Map.GetNodeTargetProfile(&p.Volume, id)) != target
 }
 
 // replaceSlots returns slots for profile in which other nodes, with room for class, have the vacated ones.
@@ -90,21 +96,26 @@ func (p *placer) replaceSlots(class qos.Class, profile erasure.Profile, vacated 
 	if err != nil {
 		return p.placeOnSmallerNodes(class, profile, vacated, err)
 	}
-	if domain := placement.GetToleratedDomain(p.Code.DataSlots, profile, placed); domain < p.Map.GetToleratedDomain(&p.Volume) {
+	domain := placement.GetToleratedDomain(p.Code.DataSlots, profile, placed)
+	if domain < p.Map.GetToleratedDomain(&p.Volume) {
 		retried, err := p.placeOnSmallerNodes(class, profile, vacated, placement.ErrTooFewNodes)
-		if err == nil && placement.GetToleratedDomain(p.Code.DataSlots, profile, retried) > domain && p.hasCapacityForMovedSlots(class, profile, retried) {
+		if err == nil && placement.GetToleratedDomain(p.Code.DataSlots, profile, retried) > domain &&
+			p.hasCapacityForMovedSlots(class, profile, retried) {
 			placed = retried
 		}
 	}
 	return p.preferOwnCohort(class, profile, vacated, placed), nil
 }
 
-// placeOnSmallerNodes is placeVacatedSlots with the nodes that have room only for a data slot. If it must also place a parity
-// slot, its error is parityErr.
-func (p *placer) placeOnSmallerNodes(class qos.Class, profile erasure.Profile, vacated []int, parityErr error) ([]placement.Node, error) {
+// placeOnSmallerNodes is placeVacatedSlots with the nodes that have room only for a data slot. If it must also place a
+// parity slot, its error is parityErr.
+func (p *placer) placeOnSmallerNodes(
+	class qos.Class, profile erasure.Profile, vacated []int, parityErr error,
+) ([]placement.Node, error) {
 	if slices.Max(vacated) >= p.Code.DataSlots || profile.ParityCount > p.Profile.ParityCount {
 		if nodes := p.newDataSlotPlacer(profile); nodes != nil {
-			if retried, err := nodes.placeVacatedSlots(class, profile, vacated); err == nil && p.hasCapacityForMovedSlots(class, profile, retried) {
+			if retried, err := nodes.placeVacatedSlots(class, profile, vacated); err == nil &&
+				p.hasCapacityForMovedSlots(class, profile, retried) {
 				return retried, nil
 			}
 		}
@@ -123,7 +134,9 @@ func (p *placer) placeVacatedSlots(class qos.Class, profile erasure.Profile, vac
 	slots := p.resizeSlots(p.listSlots(), profile)
 	request := p.newPlacementRequest(class, profile, slots)
 	for _, slot := range vacated {
-		request.Candidates = slices.DeleteFunc(request.Candidates, func(node placement.Node) bool { return node.ID == slots[slot].ID })
+		request.Candidates = slices.DeleteFunc(request.Candidates, func(node placement.Node) bool {
+			return node.ID == slots[slot].ID
+		})
 		slots[slot] = placement.Node{}
 	}
 	var nodesByAlias map[uint64]placement.Node
@@ -167,19 +180,23 @@ func (p *placer) drawVacatedSlots(class qos.Class, profile erasure.Profile, vaca
 	cohort, _ := placement.GetMostCommonCohort(slots)
 	isCandidate := p.newCandidateFilter(class, profile)
 	return p.Map.GetPlacementPool(use).FillSlots(placement.Draw{
-		DataSlots: p.Code.DataSlots, Profile: profile, Cohort: cohort, Random: rand.New(rand.NewPCG(uint64(p.ID), p.Version)),
+		DataSlots: p.Code.DataSlots, Profile: profile, Cohort: cohort,
+		Random:      rand.New(rand.NewPCG(uint64(p.ID), p.Version)),
 		IsCandidate: func(id uint64) bool { return !isVacated[id] && isCandidate(id) },
 	}, slots)
 }
 
-// aliasRepeatedNodes gives each repetition of a node in request.Current an ID of its own, and offers that node no further slot.
-// A restore can put several slots of a stripe on one node. A placement would refuse those, and a relocation awaits the repair.
+// aliasRepeatedNodes gives each repetition of a node in request.Current an ID of its own, and offers that node no
+// further slot. A restore can put several slots of a stripe on one node. A placement would refuse those, and a
+// relocation awaits the repair.
 func aliasRepeatedNodes(request *placement.Request) (nodesByAlias map[uint64]placement.Node) {
 	nodesByAlias = map[uint64]placement.Node{}
 	for slot, node := range request.Current {
 		if node != (placement.Node{}) && slices.Contains(request.Current[:slot], node) {
 			request.Current[slot].ID, nodesByAlias[^uint64(slot)] = ^uint64(slot), node
-			request.Candidates = slices.DeleteFunc(request.Candidates, func(candidate placement.Node) bool { return candidate.ID == node.ID })
+			request.Candidates = slices.DeleteFunc(request.Candidates, func(candidate placement.Node) bool {
+				return candidate.ID == node.ID
+			})
 		}
 	}
 	return nodesByAlias

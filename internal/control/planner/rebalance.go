@@ -30,7 +30,8 @@ type Balance map[topology.NodeID]NodeLoad
 // NewBalance divides the bytes of each selected cohort among its nodes that are in service, by capacity.
 func NewBalance(clusterMap *cluster.Map, cohorts []string, storedBytes map[topology.NodeID]int64) Balance {
 	nodes := clusterMap.ListNodes(func(node cluster.Node) bool {
-		return node.IsUpStorage() && node.IsInService() && node.CapacityBytes > 0 && (len(cohorts) == 0 || slices.Contains(cohorts, node.Cohort))
+		return node.IsUpStorage() && node.IsInService() && node.CapacityBytes > 0 &&
+			(len(cohorts) == 0 || slices.Contains(cohorts, node.Cohort))
 	})
 	cohortBytes, cohortCapacities, balance := map[string]float64{}, map[string]float64{}, Balance{}
 	for _, node := range nodes {
@@ -39,7 +40,9 @@ func NewBalance(clusterMap *cluster.Map, cohorts []string, storedBytes map[topol
 	}
 	for _, node := range nodes {
 		share := float64(node.CapacityBytes) / cohortCapacities[node.Cohort]
-		balance[node.ID] = NodeLoad{StoredBytes: storedBytes[node.ID], TargetBytes: int64(share * cohortBytes[node.Cohort])}
+		balance[node.ID] = NodeLoad{
+			StoredBytes: storedBytes[node.ID], TargetBytes: int64(share * cohortBytes[node.Cohort]),
+		}
 	}
 	return balance
 }
@@ -61,7 +64,9 @@ type Rebalancer struct {
 
 // NewRebalancer returns a planner that adds its moves to balance.
 func NewRebalancer(environment Environment, balance Balance) *Rebalancer {
-	targets := slices.DeleteFunc(slices.Collect(maps.Keys(balance)), func(id topology.NodeID) bool { return balance[id].getSurplus() >= 0 })
+	targets := slices.DeleteFunc(slices.Collect(maps.Keys(balance)), func(id topology.NodeID) bool {
+		return balance[id].getSurplus() >= 0
+	})
 	slices.SortFunc(targets, balance.compareSurpluses)
 	return &Rebalancer{balance, Balance{}, environment, targets}
 }
@@ -82,8 +87,9 @@ func (rebalancer *Rebalancer) addBytes(id topology.NodeID, byteCount int64) {
 	}
 }
 
-// PlanMove returns the step that begins the volume's move and the bytes that it copies. The step is a Wait with an error
-// if the volume cannot move yet, and one without if it need not move. A shared volume first returns to its primary cohort.
+// PlanMove returns the step that begins the volume's move and the bytes that it copies. The step is a Wait with an
+// error if the volume cannot move yet, and one without if it need not move. A shared volume first returns to its
+// primary cohort.
 func (rebalancer *Rebalancer) PlanMove(state volumemeta.VolumeState) (step Step, movedBytes int64) {
 	view := &volumeView{Environment: rebalancer.environment, VolumeState: state}
 	// The shards that a move replaces could be deleted only together with the parity that the pause holds.
@@ -96,7 +102,8 @@ func (rebalancer *Rebalancer) PlanMove(state volumemeta.VolumeState) (step Step,
 	}
 	moveSlot := func(slot int, target topology.NodeID) {
 		if target != 0 && target != nodes[slot] {
-			slots[slot], movedBytes, hasMove = view.Map.Nodes[target].GetPlacementNode(), movedBytes+slotBytes[slot], true
+			slots[slot], movedBytes, hasMove = view.Map.Nodes[target].GetPlacementNode(), movedBytes+slotBytes[slot],
+				true
 			rebalancer.addBytes(nodes[slot], -slotBytes[slot])
 			rebalancer.addBytes(target, slotBytes[slot])
 		}
@@ -106,7 +113,8 @@ func (rebalancer *Rebalancer) PlanMove(state volumemeta.VolumeState) (step Step,
 			moveSlot(slot, topology.NodeID(node.ID))
 		}
 	} else {
-		for _, slot := range slices.SortedFunc(maps.Keys(slotBytes), func(a, b int) int { return cmp.Or(rebalancer.compareSurpluses(nodes[b], nodes[a]), a-b) }) {
+		for _, slot := range slices.SortedFunc(maps.Keys(slotBytes),
+			func(a, b int) int { return cmp.Or(rebalancer.compareSurpluses(nodes[b], nodes[a]), a-b) }) {
 			moveSlot(slot, rebalancer.selectTarget(view, slots, slot, slotBytes[slot]))
 		}
 	}
@@ -116,7 +124,8 @@ func (rebalancer *Rebalancer) PlanMove(state volumemeta.VolumeState) (step Step,
 	return beginRebalanceMove(view, slots), movedBytes
 }
 
-// placeInPrimaryCohort returns false unless slots are shared, and their primary cohort takes part and can hold them all.
+// placeInPrimaryCohort returns false unless slots are shared, and their primary cohort takes part and can hold them
+// all.
 func (rebalancer *Rebalancer) placeInPrimaryCohort(view *volumeView, slots []placement.Node) ([]placement.Node, bool) {
 	if !placement.SpansCohorts(slots) {
 		return nil, false
@@ -130,11 +139,12 @@ func (rebalancer *Rebalancer) placeInPrimaryCohort(view *volumeView, slots []pla
 	return placed, isPlaced && !losesMergeHostTolerance(view, placed)
 }
 
-// losesMergeHostTolerance reports whether a pending merge passes checkTargetPlacement on the current slots and not on slots, so that it
-// would undo the move. checkMovedSlots omits this, because no merge undoes a drain.
+// losesMergeHostTolerance reports whether a pending merge passes checkTargetPlacement on the current slots and not on
+// slots, so that it would undo the move. checkMovedSlots omits this, because no merge undoes a drain.
 func losesMergeHostTolerance(view *volumeView, slots []placement.Node) bool {
 	target := view.Map.GetTargetProfile(&view.Volume)
-	return isMerge(view.Profile, target) && checkTargetPlacement(view, target, slots) != nil && checkTargetPlacement(view, target, view.listSlots()) == nil
+	return isMerge(view.Profile, target) && checkTargetPlacement(view, target, slots) != nil &&
+		checkTargetPlacement(view, target, view.listSlots()) == nil
 }
 
 // beginRebalanceMove suspends a paused conversion, as a drain does. It waits for any other work on the volume.
@@ -155,7 +165,9 @@ func beginRebalanceMove(view *volumeView, slots []placement.Node) Step {
 }
 
 // selectTarget returns the emptiest node of the same cohort that should take a slot of byteCount, or 0.
-func (rebalancer *Rebalancer) selectTarget(view *volumeView, slots []placement.Node, slot int, byteCount int64) topology.NodeID {
+func (rebalancer *Rebalancer) selectTarget(
+	view *volumeView, slots []placement.Node, slot int, byteCount int64,
+) topology.NodeID {
 	source := rebalancer.Balance[topology.NodeID(slots[slot].ID)]
 	if source.getSurplus() <= 0 || byteCount == 0 {
 		return 0
@@ -167,12 +179,14 @@ func (rebalancer *Rebalancer) selectTarget(view *volumeView, slots []placement.N
 		}
 		node := view.Map.Nodes[id]
 		hasSlot := slices.ContainsFunc(slots, func(other placement.Node) bool { return other.ID == uint64(id) })
-		if hasSlot || node.Cohort != slots[slot].Cohort || !node.IsInService() || view.getFreeBytes(id, qos.ClassConversion) < byteCount {
+		if hasSlot || node.Cohort != slots[slot].Cohort || !node.IsInService() ||
+			view.getFreeBytes(id, qos.ClassConversion) < byteCount {
 			continue
 		}
 		moved := slices.Clone(slots)
 		moved[slot] = node.GetPlacementNode()
-		if checkMovedSlots(view, moved, view.Profile, view.Map.GetTargetProfile(&view.Volume), view.getWidestProfile()) == nil && !losesMergeHostTolerance(view, moved) {
+		if checkMovedSlots(view, moved, view.Profile, view.Map.GetTargetProfile(&view.Volume),
+			view.getWidestProfile()) == nil && !losesMergeHostTolerance(view, moved) {
 			return id
 		}
 	}

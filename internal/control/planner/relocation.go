@@ -13,7 +13,8 @@ import (
 func decideRelocation(view *volumeView) Step {
 	slots := view.listSlots()
 	quality := placement.Evaluate(view.Code.DataSlots, view.Profile, slots)
-	if slices.ContainsFunc(view.Shards, view.isUnhealthy) || quality.HasDistinctNodes && view.Map.SurvivesFailureDomain(&view.Volume) {
+	if slices.ContainsFunc(view.Shards, view.isUnhealthy) ||
+		quality.HasDistinctNodes && view.Map.SurvivesFailureDomain(&view.Volume) {
 		return Step{}
 	}
 	if original, isBetter := findOriginalSlots(view); isBetter && isRelocationUseful(view, &view.Volume, original) {
@@ -29,7 +30,8 @@ func decideRelocation(view *volumeView) Step {
 
 func beginBetterPlacement(nodes *placer) Step {
 	view := nodes.volumeView
-	relocated, isBetter := placement.Relocate(nodes.newPlacementRequest(qos.ClassConversion, view.Profile, view.listSlots()))
+	relocated, isBetter := placement.Relocate(nodes.newPlacementRequest(qos.ClassConversion, view.Profile,
+		view.listSlots()))
 	if !isBetter || !isRelocationUseful(view, &view.Volume, relocated) {
 		return Step{}
 	}
@@ -41,11 +43,13 @@ func isRelocationUseful(view *volumeView, volume *volumemeta.Volume, slots []pla
 	if !placement.Evaluate(view.Code.DataSlots, view.Profile, view.Map.ListSlots(volume)).HasDistinctNodes {
 		return true
 	}
-	return min(view.Map.FailureDomain, placement.GetToleratedDomain(view.Code.DataSlots, view.Profile, slots)) > view.Map.GetToleratedDomain(volume)
+	return min(view.Map.FailureDomain, placement.GetToleratedDomain(view.Code.DataSlots, view.Profile,
+		slots)) > view.Map.GetToleratedDomain(volume)
 }
 
-// beginRelocation copies shards to other nodes within the bandwidth of repair. It restores no lost shard, so it must leave
-// the space that is reserved for that, and takes only the space of use.
+// beginRelocation copies shards to other nodes within the bandwidth of repair. It restores no lost shard, so it must
+// leave the space that is reserved for that, and takes only the space of use.
 func beginRelocation(view *volumeView, use shard.SpaceUse, slots []placement.Node) Step {
-	return recordOperation(view, &volumemeta.Operation{Class: qos.ClassRepair, Profile: view.Profile, SpaceUse: &use}, slots)
+	return recordOperation(view, &volumemeta.Operation{Class: qos.ClassRepair, Profile: view.Profile, SpaceUse: &use},
+		slots)
 }

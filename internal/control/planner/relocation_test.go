@@ -164,7 +164,8 @@ func TestDrainAndConversionDuringRackOutageKeepRackTolerance(t *testing.T) {
 }
 
 func checkOperationDuringRackOutage(t *testing.T, operation string, removesRack bool, seed uint64) {
-	options, target := modelOptions{basis: allBases[seed%2], profile: wideProfile, nodeCount: 20, rackCount: 5, seed: seed}, wideProfile
+	options := modelOptions{basis: allBases[seed%2], profile: wideProfile, nodeCount: 20, rackCount: 5, seed: seed}
+	target := wideProfile
 	switch operation {
 	case "split":
 		options.profile, options.nodeCount, options.rackCount, target = narrowProfile, 18, 3, newProfile(4, 3)
@@ -175,7 +176,9 @@ func checkOperationDuringRackOutage(t *testing.T, operation string, removesRack 
 	m.runUntil(planner.Wait)
 	require.True(t, planner.IsRackTolerant(m.cachedMap, &m.record.Volume))
 	lostSlot := int(seed % 3)
-	lostNodes := slices.DeleteFunc(slices.Clone(m.nodes), func(node *modelNode) bool { return node.Rack != m.getSlotNode(lostSlot).Rack })
+	lostNodes := slices.DeleteFunc(slices.Clone(m.nodes), func(node *modelNode) bool {
+		return node.Rack != m.getSlotNode(lostSlot).Rack
+	})
 	switch operation {
 	case "drain":
 		m.getSlotNode(lostSlot + 1).intent.IsDraining = true

@@ -26,7 +26,8 @@ func decideSlotRepair(view *volumeView) Step {
 	for _, entry := range view.Shards {
 		isDamaged := entry.Damage != volumemeta.Intact && view.isUp(entry)
 		hasDamage = hasDamage || isDamaged
-		mustMove := view.Map.Nodes[entry.Node].GetShardState().NeedsRebuild() || isDamaged && !view.hasCapacityForSlot(entry)
+		mustMove := view.Map.Nodes[entry.Node].GetShardState().NeedsRebuild() ||
+			isDamaged && !view.hasCapacityForSlot(entry)
 		if slot := view.Code.GetSlot(entry.Role); mustMove && !slices.Contains(vacated, slot) {
 			vacated = append(vacated, slot)
 		}
@@ -43,7 +44,9 @@ func decideSlotRepair(view *volumeView) Step {
 	// A narrower target needs fewer nodes, so it may restore the redundancy that the current profile cannot.
 	complete := repairPlanner{volumeView: view}
 	step := complete.beginRepair(view.Profile, vacated)
-	if target := view.Map.GetTargetProfile(&view.Volume); step.Action == Wait && target != view.Profile && !lowersTolerance(view.Profile, target) && !view.Map.IsVolumePaused(&view.Volume) {
+	target := view.Map.GetTargetProfile(&view.Volume)
+	if step.Action == Wait && target != view.Profile && !lowersTolerance(view.Profile, target) &&
+		!view.Map.IsVolumePaused(&view.Volume) {
 		step = selectStep(view, func(*volumeView) Step { return step }, func(*volumeView) Step {
 			return complete.beginRepair(target, vacated)
 		})
@@ -71,7 +74,8 @@ type repairPlanner struct {
 	keptShards []volumemeta.Shard
 }
 
-// beginPartialRepair moves those of vacated that it can, because a slot without a node or without sources must not delay the others.
+// beginPartialRepair moves those of vacated that it can, because a slot without a node or without sources must not
+// delay the others.
 func (repair repairPlanner) beginPartialRepair(vacated []int) Step {
 	var movable []int
 	partial := repair.beginRepair(repair.Profile, nil)
@@ -94,8 +98,10 @@ func (repair repairPlanner) beginRepair(profile erasure.Profile, vacated []int) 
 		return newWait(repair.newPlacementError("no node with free space can take a lost shard: %w", err))
 	}
 	if profile == repair.Profile {
-		if preferred := newPlacer(repair.volumeView).preferOriginalDomains(qos.ClassRepair, vacated, placed); !slices.Equal(preferred, placed) {
-			if step := recordOperation(repair.volumeView, &volumemeta.Operation{Class: qos.ClassRepair, Profile: profile}, preferred, repair.keptShards...); step.Action == Begin {
+		preferred := newPlacer(repair.volumeView).preferOriginalDomains(qos.ClassRepair, vacated, placed)
+		if !slices.Equal(preferred, placed) {
+			if step := recordOperation(repair.volumeView, &volumemeta.Operation{Class: qos.ClassRepair,
+				Profile: profile}, preferred, repair.keptShards...); step.Action == Begin {
 				return step
 			}
 		}
@@ -108,13 +114,17 @@ func (repair repairPlanner) beginRepair(profile erasure.Profile, vacated []int) 
 	return recordOperation(repair.volumeView, operation, placed, repair.keptShards...)
 }
 
-// ReplaceRepairTarget returns a record whose repair begins again without the target node, or nil if no such repair is possible.
-// If node is 0, it omits any one of the targets, because a builder does not report which link is broken.
-func ReplaceRepairTarget(state volumemeta.VolumeState, environment Environment, node topology.NodeID) *volumemeta.Volume {
+// ReplaceRepairTarget returns a record whose repair begins again without the target node, or nil if no such repair is
+// possible. If node is 0, it omits any one of the targets, because a builder does not report which link is broken.
+func ReplaceRepairTarget(
+	state volumemeta.VolumeState, environment Environment, node topology.NodeID,
+) *volumemeta.Volume {
 	if !state.Operation.IsRepair() {
 		return nil
 	}
-	targets := filterShards(state.Operation.Pending, func(entry volumemeta.Shard) bool { return node == 0 || entry.Node == node })
+	targets := filterShards(state.Operation.Pending, func(entry volumemeta.Shard) bool {
+		return node == 0 || entry.Node == node
+	})
 	state.Operation = nil
 	for _, index := range rand.New(rand.NewPCG(uint64(state.ID), state.Version)).Perm(len(targets)) {
 		view := &volumeView{Environment: environment, VolumeState: state}
@@ -127,11 +137,16 @@ func ReplaceRepairTarget(state volumemeta.VolumeState, environment Environment, 
 	return nil
 }
 
-// ReplaceSlowRepairTarget is ReplaceRepairTarget for a node that will finish. Unless the next loss would be fatal, it returns nil
-// instead of a repair that tolerates a smaller domain, because a relocation may lack the space to undo that.
-func ReplaceSlowRepairTarget(state volumemeta.VolumeState, environment Environment, node topology.NodeID) *volumemeta.Volume {
-	view, replacement := &volumeView{Environment: environment, VolumeState: state}, ReplaceRepairTarget(state, environment, node)
-	if replacement != nil && GetFaultTolerance(view.Map, state) >= 1 && getPlannedDomain(view, replacement.Operation) < getPlannedDomain(view, state.Operation) {
+// ReplaceSlowRepairTarget is ReplaceRepairTarget for a node that will finish. Unless the next loss would be fatal, it
+// returns nil instead of a repair that tolerates a smaller domain, because a relocation may lack the space to undo
+// that.
+func ReplaceSlowRepairTarget(
+	state volumemeta.VolumeState, environment Environment, node topology.NodeID,
+) *volumemeta.Volume {
+	view := &volumeView{Environment: environment, VolumeState: state}
+	replacement := ReplaceRepairTarget(state, environment, node)
+	if replacement != nil && GetFaultTolerance(view.Map, state) >= 1 &&
+		getPlannedDomain(view, replacement.Operation) < getPlannedDomain(view, state.Operation) {
 		return nil
 	}
 	return replacement
@@ -140,7 +155,9 @@ func ReplaceSlowRepairTarget(state volumemeta.VolumeState, environment Environme
 // getPlannedDomain returns the domain that the volume tolerates after the commit of operation.
 func getPlannedDomain(view *volumeView, operation *volumemeta.Operation) placement.Domain {
 	slots := view.resizeSlots(nil, operation.Profile)
-	kept := filterShards(view.ListCommittedShards(), func(entry volumemeta.Shard) bool { return slices.Contains(operation.Kept, entry.Number) })
+	kept := filterShards(view.ListCommittedShards(), func(entry volumemeta.Shard) bool {
+		return slices.Contains(operation.Kept, entry.Number)
+	})
 	for _, entry := range slices.Concat(kept, operation.Pending) {
 		if slot := view.Code.GetSlot(entry.Role); slot < len(slots) {
 			slots[slot] = view.Map.Nodes[entry.Node].GetPlacementNode()

@@ -45,7 +45,8 @@ func (w *worker) sampleShards(findings planner.Findings) {
 	for index, samples := range planner.SelectSamples(&w.state.Volume, expected) {
 		entry := w.step.Shards[index]
 		for _, row := range samples.IterateBlocks {
-			if findings[entry.Number] == planner.Confirmed && w.getNode(entry.Node).files[entry.Number].getValidRows()&(1<<row) == 0 {
+			if findings[entry.Number] == planner.Confirmed &&
+				w.getNode(entry.Node).files[entry.Number].getValidRows()&(1<<row) == 0 {
 				findings[entry.Number] = planner.FoundIncomplete
 				w.eventCounts["failed sample"]++
 			}
@@ -74,8 +75,10 @@ func (w *worker) checkScrubCoverage() {
 		w.eventCounts["verified retire"]++
 	}
 	for row := range w.liveRows.iterateRows() {
-		require.False(w.t, w.rowScrubs[row].Time.Before(w.discoveryTime), "unsafe retirement: row %d has had no scrub since damage was found", row)
-		require.GreaterOrEqual(w.t, w.rowScrubs[row].WaveID, w.getVerificationWaveID(), "unsafe retirement: row %d has had no scrub in the wave", row)
+		require.False(w.t, w.rowScrubs[row].Time.Before(w.discoveryTime),
+			"unsafe retirement: row %d has had no scrub since damage was found", row)
+		require.GreaterOrEqual(w.t, w.rowScrubs[row].WaveID, w.getVerificationWaveID(),
+			"unsafe retirement: row %d has had no scrub in the wave", row)
 	}
 }
 
@@ -91,7 +94,8 @@ func (w *worker) mustFindCorruption(entry volumemeta.Shard) bool {
 	}
 	firstRow := bits.TrailingZeros64(uint64(w.selectStoredRows(entry.Role, w.listedRows)))
 	return w.getNode(entry.Node).files[entry.Number].corruptRows&(1<<firstRow) != 0 ||
-		w.corruptionTimes[entry.Number].Before(w.discoveryTime) || w.corruptionWaves[entry.Number] < w.getVerificationWaveID()
+		w.corruptionTimes[entry.Number].Before(w.discoveryTime) ||
+		w.corruptionWaves[entry.Number] < w.getVerificationWaveID()
 }
 
 // Each case damages two data shards of each narrow stripe, which only the retiring parity can decode.
@@ -101,9 +105,12 @@ func TestMergeRepairsDamageThatTheWideCodeCannotDecode(t *testing.T) {
 		rows       [4]rowSet
 		isVerified bool
 	}{
-		"whole shards":                  {rows: [4]rowSet{allRows, allRows, allRows, allRows}},
-		"one sampled and three unknown": {rows: [4]rowSet{firstRow | unsampledRow, unsampledRow, unsampledRow, unsampledRow}},
-		"single blocks, verified":       {rows: [4]rowSet{unsampledRow, unsampledRow, unsampledRow, unsampledRow}, isVerified: true},
+		"whole shards": {rows: [4]rowSet{allRows, allRows, allRows, allRows}},
+		"one sampled and three unknown": {rows: [4]rowSet{
+			firstRow | unsampledRow, unsampledRow, unsampledRow, unsampledRow,
+		}},
+		"single blocks, verified": {rows: [4]rowSet{unsampledRow, unsampledRow, unsampledRow, unsampledRow},
+			isVerified: true},
 	} {
 		for _, basis := range allBases {
 			for _, isCommitted := range []bool{false, true} {
@@ -171,7 +178,9 @@ func TestOnlyConversionsThatFreeSpaceMayTakeThatOfClients(t *testing.T) {
 	const reservedBytes = 1 << 20
 	limitNodes := func(m *model, freeBytes int64) {
 		for _, node := range m.nodes {
-			node.FreeBytes, node.RepairFreeBytes, node.ReservedBytes = freeBytes, freeBytes+reservedBytes/2, reservedBytes
+			node.FreeBytes = freeBytes
+			node.RepairFreeBytes = freeBytes + reservedBytes/2
+			node.ReservedBytes = reservedBytes
 		}
 		m.syncMaps(cluster.NodeDown)
 	}
@@ -317,7 +326,8 @@ func TestConversionUsesNodesWithoutRoomForAParitySlot(t *testing.T) {
 	m := newConvertingModel(t, erasure.Profile{DataCount: 3, ParityCount: 3}, narrowProfile, 16, 16)
 	m.record.IsSealed = true
 	for _, node := range m.nodes {
-		if node.ID != m.getSlotNode(dataSlotCount).ID && node.ID != m.getSlotNode(dataSlotCount+1).ID && node.ID != m.getSlotNode(dataSlotCount+2).ID {
+		if node.ID != m.getSlotNode(dataSlotCount).ID && node.ID != m.getSlotNode(dataSlotCount+1).ID &&
+			node.ID != m.getSlotNode(dataSlotCount+2).ID {
 			node.setFreeBytes(m.readVolumeState().Usage.GetStoredBytes(m.record.Shards[0].Role))
 		}
 	}
@@ -331,7 +341,9 @@ func TestConversionUsesNodesWithoutRoomForAParitySlot(t *testing.T) {
 }
 
 func TestMoveToAnotherCohortNeedsRoomForAParitySlotOnlyOnItsParityNodes(t *testing.T) {
-	for largeNodeCount, expected := range map[int]map[string]int{3: {otherCohortName: 15}, 2: {cohortName: 14, otherCohortName: 1}} {
+	for largeNodeCount, expected := range map[int]map[string]int{
+		3: {otherCohortName: 15}, 2: {cohortName: 14, otherCohortName: 1},
+	} {
 		for firstIndex := range 15 {
 			m := newMoveModel(t, narrowProfile, 15, 5)
 			m.addOtherCohortNodes(15, 5)
@@ -344,14 +356,17 @@ func TestMoveToAnotherCohortNeedsRoomForAParitySlotOnlyOnItsParityNodes(t *testi
 			m.getSlotNode(0).intent = crossCohortDrainIntent
 			m.syncMaps(cluster.NodeDown)
 			m.runThrough(planner.Commit)
-			require.Equal(t, expected, m.countCohortSlots(), "%d nodes from index %d have room for a parity slot", largeNodeCount, firstIndex)
+			require.Equal(t, expected, m.countCohortSlots(), "%d nodes from index %d have room for a parity slot",
+				largeNodeCount, firstIndex)
 		}
 	}
 }
 
 // One of three spare nodes has room for a parity slot. If the data node leaves first, its slot takes that node.
 func TestDataAndParitySlotsMoveToNodesOfDifferentSizes(t *testing.T) {
-	for name, stages := range map[string][][]int{"together": {{0, dataSlotCount}}, "data first": {{0}, {dataSlotCount}}} {
+	for name, stages := range map[string][][]int{
+		"together": {{0, dataSlotCount}}, "data first": {{0}, {dataSlotCount}},
+	} {
 		for _, isDrain := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s, drain %t", name, isDrain), func(t *testing.T) {
 				for largeIndex := 15; largeIndex < 18; largeIndex++ {
@@ -376,14 +391,16 @@ func TestDataAndParitySlotsMoveToNodesOfDifferentSizes(t *testing.T) {
 					}
 					require.Equal(t, m.nodes[largeIndex].ID, m.getSlotNode(dataSlotCount).ID)
 					require.NotEqual(t, m.nodes[0].ID, m.getSlotNode(0).ID)
-					require.Equal(t, narrowProfile.ParityCount, planner.GetFaultTolerance(m.rootMap, m.readVolumeState()))
+					require.Equal(t, narrowProfile.ParityCount,
+						planner.GetFaultTolerance(m.rootMap, m.readVolumeState()))
 				}
 			})
 		}
 	}
 }
 
-// Slots 1 to 3 share a rack with the only spare node that has room for a parity slot, apart from the one that a parity slot needs.
+// Slots 1 to 3 share a rack with the only spare node that has room for a parity slot, apart from the one that a parity
+// slot needs.
 func TestSlotMovesToASmallNodeThatKeepsTheRackTolerance(t *testing.T) {
 	for _, slots := range [][]int{{0}, {0, dataSlotCount}} {
 		for _, isDrain := range []bool{false, true} {

@@ -38,7 +38,8 @@ func decideRetire(view *volumeView) Step {
 	if err := view.checkNoMaintenance(view.Shards); err != nil {
 		return newWait(err)
 	}
-	// A restore cannot tell whether a current shard or a retiring one of its role is intact, and leaves such a volume never scrubbed.
+	// A restore cannot tell whether a current shard or a retiring one of its role is intact, and leaves such a volume
+	// never scrubbed.
 	if view.Verified.Time.IsZero() || view.Verified.IsPartial {
 		return newScrubStep(view)
 	}
@@ -59,7 +60,8 @@ func decideRetire(view *volumeView) Step {
 			return step
 		}
 	}
-	if needsConversionScrub(view) || lowersTolerance(*view.RetiringProfile, view.Profile) && !view.isVerifiedWithin(view.Map.Settings.ScrubInterval) {
+	if needsConversionScrub(view) || lowersTolerance(*view.RetiringProfile, view.Profile) &&
+		!view.isVerifiedWithin(view.Map.Settings.ScrubInterval) {
 		return newScrubStep(view)
 	}
 	return step
@@ -70,7 +72,8 @@ func checkRetirementHold(view *volumeView) error {
 	switch {
 	case view.Map.IsVolumePaused(&view.Volume):
 		return errConversionPaused
-	case lowersTolerance(*view.RetiringProfile, view.Profile) && lowersTolerance(view.Map.GetTargetProfile(&view.Volume), view.Profile):
+	case lowersTolerance(*view.RetiringProfile, view.Profile) &&
+		lowersTolerance(view.Map.GetTargetProfile(&view.Volume), view.Profile):
 		return errors.New("the policy needs the retiring parity again")
 	}
 	return nil
@@ -89,10 +92,14 @@ func needsConversionScrub(view *volumeView) bool {
 	return view.HasUnscrubbedDamage || view.Verified.WaveID < view.Map.GetVerificationWaveID(&view.Volume)
 }
 
-// GetForcedScrubBytes returns about what the scrub reads that must precede the retirement of the volume's next conversion.
+// GetForcedScrubBytes returns about what the scrub reads that must precede the retirement of the volume's next
+// conversion.
 func GetForcedScrubBytes(state volumemeta.VolumeState, environment Environment) int64 {
-	roles, targetRoles := state.Code.ListRoles(state.Profile), state.Code.ListRoles(environment.Map.GetTargetProfile(&state.Volume))
-	retiresParity := slices.ContainsFunc(roles, func(role erasure.Role) bool { return !slices.Contains(targetRoles, role) })
+	roles := state.Code.ListRoles(state.Profile)
+	targetRoles := state.Code.ListRoles(environment.Map.GetTargetProfile(&state.Volume))
+	retiresParity := slices.ContainsFunc(roles, func(role erasure.Role) bool {
+		return !slices.Contains(targetRoles, role)
+	})
 	if !retiresParity || !needsConversionScrub(&volumeView{environment, state}) {
 		return 0
 	}
@@ -103,7 +110,8 @@ func GetForcedScrubBytes(state volumemeta.VolumeState, environment Environment) 
 // each must hold. Only the retirement of a conversion reads any.
 //
 // The first block finds an overwrite from the start of the file, and together with the median one any contiguous damage
-// of half of the blocks or more. Every shard has the first. The median goes to as many as maxSampleCount allows, data first.
+// of half of the blocks or more. Every shard has the first. The median goes to as many as maxSampleCount allows, data
+// first.
 func SelectSamples(volume *volumemeta.Volume, expected []shard.Ranges) []shard.Ranges {
 	samples := make([]shard.Ranges, len(expected))
 	for index, ranges := range expected {

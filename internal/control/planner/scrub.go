@@ -20,7 +20,8 @@ func decideScrub(view *volumeView) Step {
 	}
 	step := newScrubStep(view)
 	step.Shards = filterShards(view.Shards, view.Map.IsShardHealthy)
-	step.IsPeriodic = view.Verified.Epoch >= view.Map.ScrubEpoch && !view.hasShardsToRetire() && !view.Verified.IsPartial && !view.Verified.Time.IsZero()
+	step.IsPeriodic = view.Verified.Epoch >= view.Map.ScrubEpoch && !view.hasShardsToRetire() &&
+		!view.Verified.IsPartial && !view.Verified.Time.IsZero()
 	return step
 }
 
@@ -31,9 +32,13 @@ func newScrubStep(view *volumeView) Step {
 
 // mayStayUnhealthy reports whether a repair is impossible, or a maintenance has delayed the scrub beyond its interval.
 func mayStayUnhealthy(view *volumeView) bool {
-	isStoppedForMaintenance := func(entry volumemeta.Shard) bool { return view.isInMaintenance(entry) && !view.isUp(entry) }
-	isDelayed := IsScrubOverdue(&view.Volume, view.Environment) && slices.ContainsFunc(view.Shards, isStoppedForMaintenance)
-	return (isDelayed || slices.ContainsFunc(view.Shards, view.needsRebuild)) && !view.Operation.IsRepair() && decideRepair(view).Action == Wait
+	isStoppedForMaintenance := func(entry volumemeta.Shard) bool {
+		return view.isInMaintenance(entry) && !view.isUp(entry)
+	}
+	isDelayed := IsScrubOverdue(&view.Volume, view.Environment) &&
+		slices.ContainsFunc(view.Shards, isStoppedForMaintenance)
+	return (isDelayed || slices.ContainsFunc(view.Shards, view.needsRebuild)) && !view.Operation.IsRepair() &&
+		decideRepair(view).Action == Wait
 }
 
 // IsScrubOverdue reports whether the last scrub of volume began more than the scrub interval ago.
@@ -42,14 +47,19 @@ func IsScrubOverdue(volume *volumemeta.Volume, environment Environment) bool {
 }
 
 func canExtendPartialScrub(view *volumeView) bool {
-	isVerifiable := func(entry volumemeta.Shard) bool { return view.Verified.OmitsShard(entry) && !view.isUnhealthy(entry) }
-	return view.Verified.IsPartial && (slices.ContainsFunc(view.Shards, isVerifiable) || !slices.ContainsFunc(view.Shards, view.isUnhealthy))
+	isVerifiable := func(entry volumemeta.Shard) bool {
+		return view.Verified.OmitsShard(entry) && !view.isUnhealthy(entry)
+	}
+	return view.Verified.IsPartial && (slices.ContainsFunc(view.Shards, isVerifiable) ||
+		!slices.ContainsFunc(view.Shards, view.isUnhealthy))
 }
 
-// PreferRequestedScrub replaces the Begin or Build of a conversion by the scrub that an administrator has requested. It returns
-// any other step unchanged. The caller must have a worker for the scrub, so that neither waits for the other's whole backlog.
+// PreferRequestedScrub replaces the Begin or Build of a conversion by the scrub that an administrator has requested. It
+// returns any other step unchanged. The caller must have a worker for the scrub, so that neither waits for the other's
+// whole backlog.
 func PreferRequestedScrub(state volumemeta.VolumeState, environment Environment, step Step) Step {
-	isRequested := state.Verified.Epoch < environment.Map.ScrubEpoch && !slices.Contains(environment.FailedActions, Scrub)
+	isRequested := state.Verified.Epoch < environment.Map.ScrubEpoch &&
+		!slices.Contains(environment.FailedActions, Scrub)
 	// A scrub disqualifies the retiring shards, which an operation may reinstate.
 	mayReinstate := state.Operation != nil && len(state.Retiring) > 0
 	if !isRequested || mayReinstate || step.Class != qos.ClassConversion || step.Action == Commit {
@@ -58,14 +68,16 @@ func PreferRequestedScrub(state volumemeta.VolumeState, environment Environment,
 	return selectStep(&volumeView{environment, state}, decideScrub, func(*volumeView) Step { return step })
 }
 
-// ScrubTarget is a shard outside the current layout that a Scrub step verifies too. It must hold the live blocks of Spans.
+// ScrubTarget is a shard outside the current layout that a Scrub step verifies too. It must hold the live blocks of
+// Spans.
 type ScrubTarget struct {
 	volumemeta.Shard
 	Spans shard.Ranges
 }
 
-// ListScrubTargets returns the pending shards, which a commit makes the volume's redundancy, and the stripe parity, which is
-// that redundancy while a slot cannot be repaired. The step records their damage, but does not wait for one that it cannot reach.
+// ListScrubTargets returns the pending shards, which a commit makes the volume's redundancy, and the stripe parity,
+// which is that redundancy while a slot cannot be repaired. The step records their damage, but does not wait for one
+// that it cannot reach.
 func ListScrubTargets(state volumemeta.VolumeState, environment Environment) (targets []ScrubTarget) {
 	view, allBlocks := &volumeView{Environment: environment, VolumeState: state}, shard.NewRanges(0, math.MaxInt64)
 	for _, entry := range view.listStripeParity() {
@@ -84,6 +96,7 @@ func ListScrubTargets(state volumemeta.VolumeState, environment Environment) (ta
 		}
 	}
 	return slices.DeleteFunc(targets, func(target ScrubTarget) bool {
-		return !view.isUp(target.Shard) || target.Damage != volumemeta.Intact || target.Replacement == volumemeta.UnbuiltReplacement
+		return !view.isUp(target.Shard) || target.Damage != volumemeta.Intact ||
+			target.Replacement == volumemeta.UnbuiltReplacement
 	})
 }

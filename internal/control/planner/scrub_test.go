@@ -68,7 +68,9 @@ func TestPeriodicScrubSchedule(t *testing.T) {
 	)
 	countsByTick := make([]int, periodCount*period/tick)
 	for seed := range uint64(volumeCount) {
-		m := newModel(t, modelOptions{basis: erasure.Nested, profile: wideProfile, nodeCount: 15, rackCount: 5, seed: seed})
+		m := newModel(t, modelOptions{
+			basis: erasure.Nested, profile: wideProfile, nodeCount: 15, rackCount: 5, seed: seed,
+		})
 		m.record.IsSealed = true
 		for index := range m.record.Shards {
 			m.record.Shards[index].IsTrimmed = true

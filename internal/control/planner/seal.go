@@ -20,8 +20,10 @@ const (
 func decideSeal(view *volumeView) Step {
 	exhaustedAt := view.Allocation.ExhaustedAt
 	// A move can take longer than the delay, so a packed volume is sealed when the moves into it have ended.
-	isExhausted := view.Kind != volumemeta.PackedVolume && !exhaustedAt.IsZero() && view.Now.Sub(exhaustedAt) > exhaustedSealDelay
-	needsSeal := slices.ContainsFunc(view.Shards, view.isUnhealthy) || slices.ContainsFunc(view.Shards, view.isOutOfService) || isExhausted ||
+	isExhausted := view.Kind != volumemeta.PackedVolume && !exhaustedAt.IsZero() &&
+		view.Now.Sub(exhaustedAt) > exhaustedSealDelay
+	needsSeal := slices.ContainsFunc(view.Shards, view.isUnhealthy) ||
+		slices.ContainsFunc(view.Shards, view.isOutOfService) || isExhausted ||
 		view.PrecedesCollection(&view.Volume) || view.Map.HasCancelledProfile(&view.Volume) ||
 		view.isScrubDue()
 	isConversion := false
@@ -30,7 +32,8 @@ func decideSeal(view *volumeView) Step {
 		if change.Action == Wait {
 			return change
 		}
-		if view.CreationWave == view.Map.Wave.ID && (view.Now.Sub(view.CreatedAt) < placementSealDelay || slices.Contains(view.MoveDestinations, view.ID)) {
+		if view.CreationWave == view.Map.Wave.ID &&
+			(view.Now.Sub(view.CreatedAt) < placementSealDelay || slices.Contains(view.MoveDestinations, view.ID)) {
 			return newWait(errors.New("the volume was placed around unreachable nodes"))
 		}
 		isConversion = change.Class == qos.ClassConversion

@@ -62,20 +62,24 @@ func TestSimulationWithMoves(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
 	}
-	runSimulations(t, simulationOptions{hasMoves: true}, "move begin", "move build", "move commit", "rebalance", "drained node")
+	runSimulations(t, simulationOptions{hasMoves: true}, "move begin", "move build", "move commit", "rebalance",
+		"drained node")
 }
 
 func TestSimulationWithCohorts(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
 	}
-	runSimulations(t, simulationOptions{hasMoves: true, hasOtherCohort: true}, "shared volume", "volume in the other cohort", "rebalance of a shared volume")
+	runSimulations(t, simulationOptions{hasMoves: true, hasOtherCohort: true}, "shared volume",
+		"volume in the other cohort", "rebalance of a shared volume")
 }
 
 func runSimulations(t *testing.T, options simulationOptions, expectedEvents ...string) {
 	expectedEvents = append([]string{
-		"seal", "begin", "abort", "commit", "build", "audit", "retire", "punch", "scrub", "delete", "fenced build", "fenced commit",
-		"fenced retire", "crash before swap", "crash before deletion", "node crash", "partition", "rollback", "empty disk", "corruption",
+		"seal", "begin", "abort", "commit", "build", "audit", "retire", "punch", "scrub", "delete", "fenced build",
+		"fenced commit",
+		"fenced retire", "crash before swap", "crash before deletion", "node crash", "partition", "rollback",
+		"empty disk", "corruption",
 	}, expectedEvents...)
 	runSeeds(t, expectedEvents, func(t *testing.T, seed uint64) map[string]int {
 		s := newSimulator(t, seed)
@@ -119,13 +123,15 @@ func newSimulator(t *testing.T, seed uint64) *simulator {
 	if random.IntN(2) == 0 {
 		s.profiles = append(s.profiles, erasure.Profile{DataCount: 4, ParityCount: 3})
 		if random.IntN(2) == 0 {
-			s.profiles = append(s.profiles, erasure.Profile{DataCount: 6, ParityCount: 2}, erasure.Profile{DataCount: 12, ParityCount: 2})
+			s.profiles = append(s.profiles, erasure.Profile{DataCount: 6, ParityCount: 2},
+				erasure.Profile{DataCount: 12, ParityCount: 2})
 			s.maxFaultCount = 2
 		}
 	}
 	options := modelOptions{
 		basis: pickElement(random, allBases), profile: pickElement(random, s.profiles), seed: seed,
-		nodeCount: pickElement(random, []int{9, 12, 15, 15, 16, 18, 22}), rackCount: pickElement(random, []int{1, 3, 5, 6, 8, 30}),
+		nodeCount: pickElement(random, []int{9, 12, 15, 15, 16, 18, 22}),
+		rackCount: pickElement(random, []int{1, 3, 5, 6, 8, 30}),
 	}
 	if options.profile.DataCount == dataSlotCount {
 		options.nodeCount = max(options.nodeCount, 15)
@@ -238,14 +244,18 @@ func (s *simulator) resumeStaleWorker() {
 // changePolicy ignores refusals, which leave the configuration as it was.
 func (s *simulator) changePolicy() {
 	if s.random.IntN(4) == 0 {
-		_ = s.setWaveState(pickElement(s.random, []cluster.WaveState{cluster.WavePaused, cluster.WaveRunning, cluster.WaveCancelled}))
+		_ = s.setWaveState(pickElement(s.random,
+			[]cluster.WaveState{cluster.WavePaused, cluster.WaveRunning, cluster.WaveCancelled}))
 	} else {
-		_ = s.startWave(cluster.WaveRequest{Profile: pickElement(s.random, s.profiles), Reencode: s.random.IntN(10) == 0})
+		_ = s.startWave(cluster.WaveRequest{
+			Profile: pickElement(s.random, s.profiles), Reencode: s.random.IntN(10) == 0,
+		})
 	}
 }
 
 func (s *simulator) changeIntent() {
-	node, intent := pickElement(s.random, s.nodes), pickElement(s.random, []cluster.NodeIntent{{}, drainIntent, drainIntent, maintenanceIntent})
+	node := pickElement(s.random, s.nodes)
+	intent := pickElement(s.random, []cluster.NodeIntent{{}, drainIntent, drainIntent, maintenanceIntent})
 	if s.hasOtherCohort && intent == drainIntent && s.random.IntN(2) == 0 {
 		intent = crossCohortDrainIntent
 	}
@@ -285,7 +295,9 @@ func (s *simulator) injectFault() {
 		return
 	}
 	node := s.getNode(entry.Node)
-	name := pickElement(s.random, []string{"node crash", "node crash", "partition", "partition", "rollback", "empty disk", "corruption"})
+	name := pickElement(s.random, []string{
+		"node crash", "node crash", "partition", "partition", "rollback", "empty disk", "corruption",
+	})
 	switch s.eventCounts[name]++; name {
 	case "node crash":
 		s.crashNode(node)
@@ -360,7 +372,8 @@ func (s *simulator) recoverCluster() {
 	}
 	s.syncMaps(pickElement(s.random, []cluster.NodeState{cluster.NodeDown, cluster.NodeLost}))
 	step := s.runUntil(planner.Wait)
-	if !s.isDeleted && (s.record.Profile != s.cachedMap.GetTargetProfile(&s.record.Volume) || len(s.record.Retiring) > 0) {
+	if !s.isDeleted && (s.record.Profile != s.cachedMap.GetTargetProfile(&s.record.Volume) ||
+		len(s.record.Retiring) > 0) {
 		require.Error(s.t, step.Err, "the volume has work left and gives no reason")
 	}
 	for slices.ContainsFunc(s.nodes, s.isRecoverable) {
@@ -383,7 +396,9 @@ func (s *simulator) recoverCluster() {
 			s.requireNoShardOn(node)
 		}
 		for number := range node.files {
-			isCurrent := slices.ContainsFunc(s.record.Shards, func(entry volumemeta.Shard) bool { return entry.Number == number && entry.Node == node.ID })
+			isCurrent := slices.ContainsFunc(s.record.Shards, func(entry volumemeta.Shard) bool {
+				return entry.Number == number && entry.Node == node.ID
+			})
 			require.True(s.t, isCurrent, "node %s keeps shard %d", node.Name, number)
 		}
 	}

@@ -9,8 +9,8 @@ import (
 	"restripe/internal/placement"
 )
 
-// A parity slot has one shard for each stripe, so it can be several times as large as a data slot. A placement first uses
-// only the nodes with room for a parity slot, and then those with room for a data slot too.
+// A parity slot has one shard for each stripe, so it can be several times as large as a data slot. A placement first
+// uses only the nodes with room for a parity slot, and then those with room for a data slot too.
 
 // newDataSlotPlacer returns a placer whose placements require room for the largest data slot of profile, or nil if
 // that is no smaller than a parity slot.
@@ -23,8 +23,8 @@ func (p *placer) newDataSlotPlacer(profile erasure.Profile) *placer {
 	return &nodes
 }
 
-// retryForDataSlots returns the step of decide, or, if that is a Wait, its Begin step for newDataSlotPlacer. An operation begins
-// only if each target has room for its actual shards.
+// retryForDataSlots returns the step of decide, or, if that is a Wait, its Begin step for newDataSlotPlacer. An
+// operation begins only if each target has room for its actual shards.
 func (p *placer) retryForDataSlots(profile erasure.Profile, decide func(*placer) Step) Step {
 	step := decide(p)
 	if nodes := p.newDataSlotPlacer(profile); step.Action == Wait && nodes != nil {
@@ -50,10 +50,12 @@ func (p *placer) hasCapacityForMovedSlots(class qos.Class, profile erasure.Profi
 	return true
 }
 
-// assignLargeParityNodes takes slots on distinct nodes that were placed for request. It gives each new parity slot whose node lacks
-// room for it to a candidate that has it, so that isValid, which requires distinct nodes, still holds.
+// assignLargeParityNodes takes slots on distinct nodes that were placed for request. It gives each new parity slot
+// whose node lacks room for it to a candidate that has it, so that isValid, which requires distinct nodes, still holds.
 // If that candidate has a new data slot, both nodes swap.
-func (p *placer) assignLargeParityNodes(request placement.Request, slots []placement.Node, isValid func([]placement.Node) bool) ([]placement.Node, bool) {
+func (p *placer) assignLargeParityNodes(
+	request placement.Request, slots []placement.Node, isValid func([]placement.Node) bool,
+) ([]placement.Node, bool) {
 	parityBytes := p.getSlotBytes(p.Code.DataSlots, request.Profile)
 	isNew := func(slot int) bool { return request.Current[slot] == placement.Node{} }
 	for slot := p.Code.DataSlots; slot < len(slots); slot++ {

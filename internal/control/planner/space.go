@@ -47,13 +47,16 @@ func GetSpaceUse(state *volumemeta.VolumeState, operation *volumemeta.Operation,
 
 // ListSpaceChanges returns the change on each node if the volume is converted to target on its current slots. Parity
 // slots that target adds have no node yet, and are listed under the ID 0.
-func ListSpaceChanges(state *volumemeta.VolumeState, target erasure.Profile, isReencoded bool) map[topology.NodeID]SpaceChange {
+func ListSpaceChanges(
+	state *volumemeta.VolumeState, target erasure.Profile, isReencoded bool,
+) map[topology.NodeID]SpaceChange {
 	changes := map[topology.NodeID]SpaceChange{}
 	nodes := make([]topology.NodeID, state.Code.DataSlots+max(state.Profile.ParityCount, target.ParityCount))
 	copy(nodes, state.ListSlotNodes())
 	currentRoles, targetRoles := state.Code.ListRoles(state.Profile), state.Code.ListRoles(target)
 	isKept := func(role erasure.Role) bool {
-		return role.IsData() || !isReencoded && slices.Contains(currentRoles, role) && slices.Contains(targetRoles, role)
+		return role.IsData() || !isReencoded && slices.Contains(currentRoles, role) &&
+			slices.Contains(targetRoles, role)
 	}
 	for index, role := range slices.Concat(currentRoles, targetRoles) {
 		if isKept(role) {

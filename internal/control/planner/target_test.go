@@ -32,7 +32,8 @@ func TestNodeThatWasCutOffIsAuditedOnlyForMissedPunch(t *testing.T) {
 	}
 }
 
-// newRepairWithDownTarget returns a repair of lostCount nodes that has built its first batch, and whose first target is cut off.
+// newRepairWithDownTarget returns a repair of lostCount nodes that has built its first batch, and whose first target is
+// cut off.
 func newRepairWithDownTarget(t *testing.T, lostCount int) (m *model, target *modelNode) {
 	m = newModel(t, modelOptions{basis: erasure.Nested, profile: wideProfile, nodeCount: 22, rackCount: 22})
 	for slot := range lostCount {
@@ -82,7 +83,9 @@ func TestRepairReplacesDownTargetThatItCannotWaitFor(t *testing.T) {
 
 func TestSlowTargetIsReplacedAtTheCostOfRackToleranceOnlyIfTheNextLossIsFatal(t *testing.T) {
 	for lostCount := 1; lostCount <= 3; lostCount++ {
-		m := newModel(t, modelOptions{basis: erasure.Nested, profile: wideProfile, nodeCount: 16 + lostCount, rackCount: 22})
+		m := newModel(t, modelOptions{
+			basis: erasure.Nested, profile: wideProfile, nodeCount: 16 + lostCount, rackCount: 22,
+		})
 		for slot := range lostCount {
 			m.crashNode(m.getSlotNode(slot))
 		}
@@ -93,7 +96,8 @@ func TestSlowTargetIsReplacedAtTheCostOfRackToleranceOnlyIfTheNextLossIsFatal(t 
 		m.runThrough(planner.Begin)
 		state, target := m.readVolumeState(), m.record.Operation.Pending[0].Node
 		require.NotNil(t, planner.ReplaceRepairTarget(state, m.getEnvironment(), target))
-		require.Equal(t, lostCount == 3, planner.ReplaceSlowRepairTarget(state, m.getEnvironment(), target) != nil, "%d lost nodes", lostCount)
+		require.Equal(t, lostCount == 3, planner.ReplaceSlowRepairTarget(state, m.getEnvironment(), target) != nil,
+			"%d lost nodes", lostCount)
 
 		m.nodes[15].Rack = "unused"
 		m.syncMaps(cluster.NodeLost)
@@ -166,7 +170,8 @@ func checkDiskReplacementsDuringRackOutage(t *testing.T, replacement replacement
 		}
 		for rack, nodes := range nodesByRack {
 			if !isDecodable(m.listReadableChunks(0), dataSlotCount, nodes) {
-				violation = fmt.Errorf("after the replacement of the disk of slot %d, row 0 is undecodable without %s", slot, rack)
+				violation = fmt.Errorf("after the replacement of the disk of slot %d, row 0 is undecodable without %s",
+					slot, rack)
 			}
 		}
 		m.checkConvergence(wideProfile)
@@ -176,7 +181,8 @@ func checkDiskReplacementsDuringRackOutage(t *testing.T, replacement replacement
 }
 
 func TestSplitKeepsItsProgressWhenTargetsAreLost(t *testing.T) {
-	// The split takes 2 batches and so does the repair. After the loss of all targets the repair has done the whole split.
+	// The split takes 2 batches and so does the repair. After the loss of all targets the repair has done the whole
+	// split.
 	for lostCount, expectedBuildCount := range map[int]int{1: 4, 2: 4, 3: 3} {
 		m := newSplittingModel(t, 24)
 		survivors := m.record.Operation.Pending[lostCount:]

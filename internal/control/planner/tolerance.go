@@ -17,8 +17,12 @@ func GetFaultTolerance(clusterMap *cluster.Map, state volumemeta.VolumeState) in
 
 // GetToleranceWithout is GetFaultTolerance once the nodes for which isStopped holds have stopped. It does not count
 // on retiring shards, which may be deleted at any moment.
-func GetToleranceWithout(clusterMap *cluster.Map, state volumemeta.VolumeState, isStopped func(topology.NodeID) bool) int {
-	state.Shards, state.Retiring = filterShards(state.Shards, func(entry volumemeta.Shard) bool { return !isStopped(entry.Node) }), nil
+func GetToleranceWithout(
+	clusterMap *cluster.Map, state volumemeta.VolumeState, isStopped func(topology.NodeID) bool,
+) int {
+	state.Shards, state.Retiring = filterShards(state.Shards, func(entry volumemeta.Shard) bool {
+		return !isStopped(entry.Node)
+	}), nil
 	return GetFaultTolerance(clusterMap, state)
 }
 

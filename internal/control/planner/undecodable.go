@@ -28,7 +28,9 @@ func MaySkipBlocks(volume *volumemeta.Volume, clusterMap *cluster.Map) bool {
 }
 
 func canBuildRows(sources, targets []volumemeta.Shard, usedSlots int) bool {
-	_, err := erasure.NewPlan(erasure.Request{Sources: newPlanShards(sources), Targets: newPlanShards(targets), UsedSlots: usedSlots})
+	_, err := erasure.NewPlan(erasure.Request{
+		Sources: newPlanShards(sources), Targets: newPlanShards(targets), UsedSlots: usedSlots,
+	})
 	return err == nil
 }
 
@@ -36,30 +38,38 @@ func canBuildRows(sources, targets []volumemeta.Shard, usedSlots int) bool {
 func listUnbuildableShards(view *volumeView) []volumemeta.Shard {
 	sources := listUsableSources(&view.Volume, view.Map)
 	return filterShards(view.Shards, func(entry volumemeta.Shard) bool {
-		return entry.Damage != volumemeta.Intact && !canBuildRows(sources, []volumemeta.Shard{entry}, view.Usage.GetMaxUsedSlots())
+		return entry.Damage != volumemeta.Intact &&
+			!canBuildRows(sources, []volumemeta.Shard{entry}, view.Usage.GetMaxUsedSlots())
 	})
 }
 
-// mayRepairNarrowRows reports whether a repair that cannot build the widest rows from sources restores a chunk of a narrower
-// one. Later repairs leave those wide rows to the slower Decode steps, so a lost slot that can be built in all rows,
-// as in another stripe, goes first.
+// mayRepairNarrowRows reports whether a repair that cannot build the widest rows from sources restores a chunk of a
+// narrower one. Later repairs leave those wide rows to the slower Decode steps, so a lost slot that can be built in all
+// rows, as in another stripe, goes first.
 func mayRepairNarrowRows(view *volumeView, operation *volumemeta.Operation, sources []volumemeta.Shard) bool {
 	if canBeginCompleteRepair(view, sources) {
 		return false
 	}
 	for usedSlots := range view.Usage.BlocksByUsedSlots {
 		isStored := func(entry volumemeta.Shard) bool { return entry.Role.IsStored(usedSlots) }
-		if operation.Profile == view.Profile && slices.ContainsFunc(operation.Pending, isStored) && canBuildRows(sources, operation.Pending, usedSlots) {
+		if operation.Profile == view.Profile && slices.ContainsFunc(operation.Pending, isStored) &&
+			canBuildRows(sources, operation.Pending, usedSlots) {
 			return true
 		}
 	}
 	return false
 }
 
-// canBeginCompleteRepair reports whether the volume has no operation, and a slot outside sources follows from them in all rows.
+// canBeginCompleteRepair reports whether the volume has no operation, and a slot outside sources follows from them in
+// all rows.
 func canBeginCompleteRepair(view *volumeView, sources []volumemeta.Shard) bool {
-	for _, slot := range view.listSlotIndexes(func(entry volumemeta.Shard) bool { return !slices.Contains(sources, entry) }) {
-		targets := filterShards(view.Shards, func(entry volumemeta.Shard) bool { return view.Code.GetSlot(entry.Role) == slot })
+	for _, slot := range view.listSlotIndexes(func(entry volumemeta.Shard) bool {
+		return !slices.Contains(sources,
+			entry)
+	}) {
+		targets := filterShards(view.Shards, func(entry volumemeta.Shard) bool {
+			return view.Code.GetSlot(entry.Role) == slot
+		})
 		if view.Operation == nil && canBuildRows(sources, targets, view.Usage.GetMaxUsedSlots()) {
 			return true
 		}
@@ -67,8 +77,9 @@ func canBeginCompleteRepair(view *volumeView, sources []volumemeta.Shard) bool {
 	return false
 }
 
-// SelectSkippedRows returns the blocks of those rows that the repair of volume cannot build, because too many whole shards
-// are gone. They must be committed as undecodable before a job omits them, since any leader may adopt that job's progress.
+// SelectSkippedRows returns the blocks of those rows that the repair of volume cannot build, because too many whole
+// shards are gone. They must be committed as undecodable before a job omits them, since any leader may adopt that job's
+// progress.
 func SelectSkippedRows(volume *volumemeta.Volume, clusterMap *cluster.Map, rows shard.RowSet) (skipped shard.Ranges) {
 	sources := listUsableSources(volume, clusterMap)
 	if !MaySkipBlocks(volume, clusterMap) || len(volume.ListCommittedShards())-len(sources) <= volume.Profile.ParityCount {
@@ -94,14 +105,21 @@ func decideDecode(view *volumeView) Step {
 	if len(SelectDecodeBlocks(&view.Volume, view.Map)) == 0 {
 		return Step{}
 	}
-	return Step{Action: Decode, Class: qos.ClassRepair, Shards: append(filterShards(view.Shards, view.Map.IsShardHealthy), view.listStripeParity()...)}
+	return Step{
+		Action: Decode, Class: qos.ClassRepair,
+		Shards: append(filterShards(view.Shards, view.Map.IsShardHealthy), view.listStripeParity()...),
+	}
 }
 
 // ApplyDecode records that the shards of the step now hold all of SelectDecodeBlocks but undecodable. The other shards
 // may lack those blocks, so they need another audit.
-func ApplyDecode(volume *volumemeta.Volume, clusterMap *cluster.Map, shards []volumemeta.Shard, undecodable shard.Ranges) *volumemeta.Volume {
+func ApplyDecode(
+	volume *volumemeta.Volume, clusterMap *cluster.Map, shards []volumemeta.Shard, undecodable shard.Ranges,
+) *volumemeta.Volume {
 	next, blocks := volume.CloneVolume(), SelectDecodeBlocks(volume, clusterMap)
-	next.Decoding = volumemeta.DecodeProgress{SourceDigest: redundancy.ComputeSourceDigest(clusterMap, volume), NextBlock: blocks[len(blocks)-1].GetEnd()}
+	next.Decoding = volumemeta.DecodeProgress{
+		SourceDigest: redundancy.ComputeSourceDigest(clusterMap, volume), NextBlock: blocks[len(blocks)-1].GetEnd(),
+	}
 	decoded := blocks.SubtractRanges(undecodable)
 	next.SetUndecodableBlocks(volume.UndecodableBlocks.SubtractRanges(decoded))
 	for _, entry := range volume.ListCommittedShards() {

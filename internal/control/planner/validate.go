@@ -15,16 +15,20 @@ import (
 // checkTargetPlacement requires FailureDomain of a merge, and of any other conversion if the volume survives it now.
 func checkTargetPlacement(view *volumeView, target erasure.Profile, slots []placement.Node) error {
 	if !placement.Evaluate(view.Code.DataSlots, target, slots).HasDistinctNodes {
-		return view.newPlacementError("too few nodes with free space: %s needs %d", target, target.DataCount+target.ParityCount)
+		return view.newPlacementError("too few nodes with free space: %s needs %d", target,
+			target.DataCount+target.ParityCount)
 	}
 	if lowersTolerance(view.Profile, target) {
 		return checkFailureDomain(view, target, slots, view.Map.FailureDomain)
 	}
-	return checkFailureDomain(view, target, slots, min(view.Map.FailureDomain, view.Map.GetToleratedDomain(&view.Volume)))
+	return checkFailureDomain(view, target, slots,
+		min(view.Map.FailureDomain, view.Map.GetToleratedDomain(&view.Volume)))
 }
 
 // checkFailureDomain refuses slots on which profile tolerates a smaller domain than minDomain.
-func checkFailureDomain(view *volumeView, profile erasure.Profile, slots []placement.Node, minDomain placement.Domain) error {
+func checkFailureDomain(
+	view *volumeView, profile erasure.Profile, slots []placement.Node, minDomain placement.Domain,
+) error {
 	if placement.GetToleratedDomain(view.Code.DataSlots, profile, slots) < minDomain {
 		return view.newPlacementError("too few %ss: %s would not survive the loss of a %[1]s", minDomain, profile)
 	}
@@ -35,15 +39,18 @@ func checkFailureDomain(view *volumeView, profile erasure.Profile, slots []place
 func checkMovedSlots(view *volumeView, slots []placement.Node, profiles ...erasure.Profile) error {
 	current := view.listSlots()
 	for _, profile := range profiles {
-		before, after := placement.Evaluate(view.Code.DataSlots, profile, current), placement.Evaluate(view.Code.DataSlots, profile, slots)
+		before := placement.Evaluate(view.Code.DataSlots, profile, current)
+		after := placement.Evaluate(view.Code.DataSlots, profile, slots)
 		if before.HasDistinctNodes && !after.HasDistinctNodes {
-			return view.newPlacementError("too few other nodes with free space: %s needs %d", profile, profile.DataCount+profile.ParityCount)
+			return view.newPlacementError("too few other nodes with free space: %s needs %d", profile,
+				profile.DataCount+profile.ParityCount)
 		}
 		if view.Map.FailureDomain == placement.RackDomain && before.IsRackTolerant && !after.IsRackTolerant {
 			return view.newPlacementError("too few other racks: %s would not survive the loss of a rack", profile)
 		}
 	}
-	return checkFailureDomain(view, view.Profile, slots, min(view.Map.FailureDomain, view.Map.GetToleratedDomain(&view.Volume)))
+	return checkFailureDomain(view, view.Profile, slots,
+		min(view.Map.FailureDomain, view.Map.GetToleratedDomain(&view.Volume)))
 }
 
 func checkPendingShards(view *volumeView, operation *volumemeta.Operation) error {
@@ -63,7 +70,8 @@ func checkPendingShards(view *volumeView, operation *volumemeta.Operation) error
 		case view.hasWriteFailure(entry.Node):
 			return newBlockedError("node %s refuses writes: %s", name, view.WriteFailures[entry.Node])
 		case freeBytes < requiredBytes[entry.Node]:
-			return newBlockedError("no space: node %s has %d bytes free for %s, and %d are needed", name, freeBytes, use, requiredBytes[entry.Node])
+			return newBlockedError("no space: node %s has %d bytes free for %s, and %d are needed", name, freeBytes,
+				use, requiredBytes[entry.Node])
 		}
 	}
 	if operation.IsBuilt {
@@ -76,14 +84,18 @@ func checkPendingShards(view *volumeView, operation *volumemeta.Operation) error
 // that is down if it would move more bytes without it. That node returns, or it is gone after the repair delay.
 func checkSources(view *volumeView, operation *volumemeta.Operation) error {
 	// With every data shard at hand a plan exists, and finding it would be most of a decision's cost.
-	if !view.ContainsShard(func(entry volumemeta.Shard) bool { return !view.isUp(entry) || entry.Damage != volumemeta.Intact }) {
+	if !view.ContainsShard(func(entry volumemeta.Shard) bool {
+		return !view.isUp(entry) ||
+			entry.Damage != volumemeta.Intact
+	}) {
 		return nil
 	}
 	usable := listUsableSources(&view.Volume, view.Map)
 	index := slices.IndexFunc(usable, func(entry volumemeta.Shard) bool { return !view.isUp(entry) })
 	plan, err := planBuild(view, operation, filterShards(usable, view.isUp))
 	if err != nil {
-		if operation.IsRepair() && (view.Usage.GetMaxUsedSlots() == 0 || index < 0 && mayRepairNarrowRows(view, operation, usable) || mayReadExcludedNodes(view, operation)) {
+		if operation.IsRepair() && (view.Usage.GetMaxUsedSlots() == 0 ||
+			index < 0 && mayRepairNarrowRows(view, operation, usable) || mayReadExcludedNodes(view, operation)) {
 			return nil
 		}
 		return view.newPlacementError("too few shards are reachable to decode the volume")

@@ -61,16 +61,18 @@ func (view *volumeView) mayServeReads(entry volumemeta.Shard) bool {
 }
 
 func (view *volumeView) needsTrim(entry volumemeta.Shard) bool {
-	return (!entry.IsTrimmed && !entry.HasAllPunches || view.hasLostFence(entry)) && view.isUp(entry) && !view.IsQuarantined(&view.Volume, entry)
+	return (!entry.IsTrimmed && !entry.HasAllPunches || view.hasLostFence(entry)) && view.isUp(entry) &&
+		!view.IsQuarantined(&view.Volume, entry)
 }
 
-// hasLostFence reports whether a late write can reach a shard whose node has restarted, and so forgotten its freed blocks.
-// It omits the shards that are audited after a restart.
+// hasLostFence reports whether a late write can reach a shard whose node has restarted, and so forgotten its freed
+// blocks. It omits the shards that are audited after a restart.
 func (view *volumeView) hasLostFence(entry volumemeta.Shard) bool {
 	if max(entry.AuditedEpoch, entry.TrimmedEpoch) >= view.Map.Nodes[entry.Node].Epoch {
 		return false
 	}
-	return entry.Damage != volumemeta.Intact && view.MayBeRewritten() || entry.HasAllPunches && !slices.Contains(view.ListCommittedShards(), entry)
+	return entry.Damage != volumemeta.Intact && view.MayBeRewritten() ||
+		entry.HasAllPunches && !slices.Contains(view.ListCommittedShards(), entry)
 }
 
 func (view *volumeView) isScrubDue() bool {
@@ -179,7 +181,8 @@ func (view *volumeView) checkLayoutHealth() error {
 	if index < 0 {
 		return nil
 	}
-	return fmt.Errorf("shard %s on node %s is not healthy", view.Shards[index].Role, view.getNodeName(view.Shards[index].Node))
+	return fmt.Errorf("shard %s on node %s is not healthy", view.Shards[index].Role,
+		view.getNodeName(view.Shards[index].Node))
 }
 
 // checkNoMaintenance returns an error that names the node of one of shards that is in maintenance, if there is one.
@@ -195,7 +198,8 @@ func (view *volumeView) checkDecodableBlocks() error {
 	if len(view.UndecodableBlocks) == 0 {
 		return nil
 	}
-	return newBlockedError("%s cannot be decoded: see `restripe object damaged --unreadable`", english.Plural(int(view.UndecodableBlocks.CountBlocks()), "block", ""))
+	return newBlockedError("%s cannot be decoded: see `restripe object damaged --unreadable`",
+		english.Plural(int(view.UndecodableBlocks.CountBlocks()), "block", ""))
 }
 
 // checkConversionHold fails if a pause or the conversion window keeps the volume's conversion from progressing.

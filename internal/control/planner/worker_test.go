@@ -94,7 +94,8 @@ func (m *model) runUntil(expected planner.Action) planner.Step {
 		if w.step.Action == expected || m.isDeleted {
 			return w.step
 		}
-		require.NotEqual(m.t, planner.Wait, w.step.Action, "expected %s, but the volume waits: %v", expected, w.step.Err)
+		require.NotEqual(m.t, planner.Wait, w.step.Action, "expected %s, but the volume waits: %v", expected,
+			w.step.Err)
 		w.runRemainingPhases()
 	}
 	m.t.Fatalf("livelock: no %s within %d steps; the next is %s", expected, maxStepCount, m.decideStep().Action)
@@ -154,7 +155,8 @@ func (w *worker) performIO() *volumemeta.Volume {
 	case planner.Punch:
 		return planner.ApplyPunch(volume, w.callShards(0, w.listedFreedRows, shardFile.getValidRows))
 	case planner.Trim:
-		return planner.ApplyTrim(volume, w.environment, w.callShards(0, ^(w.listedRows|w.listedFreedRows), shardFile.getValidRows))
+		return planner.ApplyTrim(volume, w.environment,
+			w.callShards(0, ^(w.listedRows|w.listedFreedRows), shardFile.getValidRows))
 	case planner.Scrub:
 		rows, batch := w.listBatch(planner.GetScrubProgress(volume, w.environment).NextBlock)
 		w.scrubbedRows = rows
@@ -170,7 +172,8 @@ func (w *worker) performIO() *volumemeta.Volume {
 func (w *worker) scrubTargets(rows rowSet, findings planner.Findings) {
 	for _, target := range planner.ListScrubTargets(w.state, w.environment) {
 		node := w.getNode(target.Node)
-		for row := range (w.selectStoredRows(target.Role, rows) &^ node.files[target.Number].getValidRows()).iterateRows() {
+		for row := range (w.selectStoredRows(target.Role,
+			rows) &^ node.files[target.Number].getValidRows()).iterateRows() {
 			if node.isUp && len(target.Spans.IntersectRanges(shard.NewRanges(int64(row), 1))) > 0 {
 				findings[target.Number] = planner.FoundIncomplete
 			}
@@ -179,7 +182,9 @@ func (w *worker) scrubTargets(rows rowSet, findings planner.Findings) {
 }
 
 func (w *worker) auditShards() planner.Findings {
-	return w.callShards(w.listedRows, ^(w.listedRows | w.listedFreedRows), func(file shardFile) rowSet { return file.rows })
+	return w.callShards(w.listedRows, ^(w.listedRows | w.listedFreedRows), func(file shardFile) rowSet {
+		return file.rows
+	})
 }
 
 // callShards punches punchedRows in each of the step's shards, and checks that it holds expectedRows.
@@ -194,7 +199,8 @@ func (w *worker) callShards(expectedRows, punchedRows rowSet, getHeldRows func(s
 		if exists {
 			files[entry.Number] = shardFile{file.rows &^ punchedRows, file.corruptRows &^ punchedRows}
 		}
-		if findings[entry.Number] = planner.Confirmed; w.selectStoredRows(entry.Role, expectedRows)&^getHeldRows(file) != 0 {
+		if findings[entry.Number] = planner.Confirmed; w.selectStoredRows(entry.Role,
+			expectedRows)&^getHeldRows(file) != 0 {
 			findings[entry.Number] = planner.FoundIncomplete
 		}
 	}
@@ -241,7 +247,8 @@ func (w *worker) buildBatch() *volumemeta.Volume {
 	if !isBuilt {
 		return planner.ApplyBuild(volume, findings, volumemeta.BuildProgress{})
 	}
-	return planner.ApplyBuild(volume, findings, volumemeta.BuildProgress{Spans: shard.Ranges{}.AppendRange(span), IsComplete: batch.IsLast})
+	return planner.ApplyBuild(volume, findings,
+		volumemeta.BuildProgress{Spans: shard.Ranges{}.AppendRange(span), IsComplete: batch.IsLast})
 }
 
 // sweepNodes deletes the files that the record has issued and dropped.
@@ -249,7 +256,9 @@ func (m *model) sweepNodes() {
 	listed := m.record.ListAllShards()
 	for _, node := range m.nodes {
 		maps.DeleteFunc(node.files, func(number uint32, _ shardFile) bool {
-			return node.isUp && (m.isDeleted || !slices.ContainsFunc(listed, func(entry volumemeta.Shard) bool { return entry.Number == number }))
+			return node.isUp && (m.isDeleted || !slices.ContainsFunc(listed, func(entry volumemeta.Shard) bool {
+				return entry.Number == number
+			}))
 		})
 	}
 }

@@ -25,7 +25,8 @@ const (
 	planningInterval = time.Second
 	// A scan of the counters, whose number grows with the tablet's buckets, takes 1/scanIdleFactor of the time.
 	scanIdleFactor = 200
-	// A tablet compares itself with destinationSampleSize random others, and considers its candidateCount first buckets.
+	// A tablet compares itself with destinationSampleSize random others, and considers its candidateCount first
+	// buckets.
 	destinationSampleSize = 4
 	candidateCount        = 4
 	// maxPlanningDelay bounds the backoff after plans without a result.
@@ -163,7 +164,9 @@ func (planner *planner) measureLoad(bucket bucketmeta.BucketID) tabletLoad {
 	return load
 }
 
-func fetchLoad(ctx context.Context, router *routing.Router, id tablet.ID, bucket bucketmeta.BucketID) (tabletLoad, error) {
+func fetchLoad(
+	ctx context.Context, router *routing.Router, id tablet.ID, bucket bucketmeta.BucketID,
+) (tabletLoad, error) {
 	ctx, cancel := context.WithTimeout(ctx, loadTimeout)
 	defer cancel()
 	return getLoadMethod.Call(ctx, router, id, bucket)
@@ -175,7 +178,8 @@ func selectDestination(
 	ctx context.Context, router *routing.Router, ids []tablet.ID, getScore func(tabletLoad) float64,
 ) (destination tablet.ID, maxScore float64) {
 	for _, index := range rand.Perm(len(ids))[:min(len(ids), destinationSampleSize)] {
-		if load, err := fetchLoad(ctx, router, ids[index], bucketmeta.BucketID{}); err == nil && getScore(load) > maxScore {
+		if load, err := fetchLoad(ctx, router, ids[index], bucketmeta.BucketID{}); err == nil &&
+			getScore(load) > maxScore {
 			destination, maxScore = ids[index], getScore(load)
 		}
 	}
@@ -226,9 +230,11 @@ func (planner *planner) beginTransfer(
 	ctx context.Context, bucket bucketmeta.Bucket, region keyspace.Region, destination tablet.ID,
 	reason bucketmeta.TransferReason,
 ) error {
-	_, err := bucketmeta.BeginTransfer.Call(ctx, planner.cluster.Router, metadata.RootTablet, bucketmeta.TransferRequest{
-		Name: bucket.Name, ID: bucket.ID, Keys: region.Keys, Slots: region.Slots, Destination: destination, Reason: reason,
-	})
+	_, err := bucketmeta.BeginTransfer.Call(ctx, planner.cluster.Router, metadata.RootTablet,
+		bucketmeta.TransferRequest{
+			Name: bucket.Name, ID: bucket.ID, Keys: region.Keys, Slots: region.Slots, Destination: destination,
+			Reason: reason,
+		})
 	if err == nil {
 		slog.Info("began a transfer of keys",
 			"bucket", bucket.Name, "reason", reason, "tablet", planner.leader.GetID(), "destination", destination)
@@ -298,22 +304,23 @@ func (planner *planner) planLoadSplit(ctx context.Context) error {
 		return errNoTransfer
 	}
 	getWeight := func(id bucketmeta.BucketID) float64 { return recent[id].rate }
-	return planner.planForBuckets(ctx, slices.Collect(maps.Keys(recent)), getWeight, func(bucket bucketmeta.Bucket) error {
-		owned := bucket.Directory.ListRegions(planner.leader.GetID())
-		region, reason, isDue := selectLoadSplit(owned, recent[bucket.ID], excess)
-		var err error
-		switch {
-		case !isDue:
-		case reason == bucketmeta.TailSplit:
-			region.Keys.End, isDue, err = planner.findTailEnd(bucket.ID, region.Keys)
-		default:
-			isDue = isLoadSplitDue(planner.countVersions(bucket.ID), planner.writes.getBusyDuration())
-		}
-		if err != nil || !isDue {
-			return cmp.Or(err, errNoTransfer)
-		}
-		return planner.beginTransfer(ctx, bucket, region, destination, reason)
-	})
+	return planner.planForBuckets(ctx, slices.Collect(maps.Keys(recent)), getWeight,
+		func(bucket bucketmeta.Bucket) error {
+			owned := bucket.Directory.ListRegions(planner.leader.GetID())
+			region, reason, isDue := selectLoadSplit(owned, recent[bucket.ID], excess)
+			var err error
+			switch {
+			case !isDue:
+			case reason == bucketmeta.TailSplit:
+				region.Keys.End, isDue, err = planner.findTailEnd(bucket.ID, region.Keys)
+			default:
+				isDue = isLoadSplitDue(planner.countVersions(bucket.ID), planner.writes.getBusyDuration())
+			}
+			if err != nil || !isDue {
+				return cmp.Or(err, errNoTransfer)
+			}
+			return planner.beginTransfer(ctx, bucket, region, destination, reason)
+		})
 }
 
 // findTailEnd returns the first of keys that the sequence at their start has not just written. A sequence that
@@ -344,7 +351,9 @@ func (planner *planner) planMerges(ctx context.Context, splitCount int64) (err e
 		backoffs[id] = cmp.Or(planner.mergeBackoffs[id], &backoff{})
 		keys := candidates[rand.IntN(len(candidates))]
 		err = cmp.Or(
-			backoffs[id].runIfDue(func() error { return planner.planMerge(ctx, id, keys, versionCount, splitCount) }), err)
+			backoffs[id].runIfDue(func() error {
+				return planner.planMerge(ctx, id, keys, versionCount, splitCount)
+			}), err)
 	}
 	planner.mergeBackoffs = backoffs
 	return err

@@ -19,8 +19,8 @@ const (
 	minSequenceRate = splitWriteRate / 2
 	// transferRate is an estimate of the versions that a transfer moves per second.
 	transferRate = 5000
-	// A tablet gives keys only to one that has less by imbalanceFactor, and evens out the difference. Each such transfer
-	// lowers the sum of the squared sizes, so they come to an end.
+	// A tablet gives keys only to one that has less by imbalanceFactor, and evens out the difference. Each such
+	// transfer lowers the sum of the squared sizes, so they come to an end.
 	imbalanceFactor = 1.5
 	// The versions of a bucket on one tablet merge below 1/mergeDivisor of the split threshold.
 	mergeDivisor = 8

@@ -40,15 +40,23 @@ type Membership struct {
 	DeletionFailure string
 }
 
-// ListVoterSets returns the outgoing voters, the incoming voters, and the members that the leader will make the voters under
-// clusterMap. The three are equal unless the members are changing. A node that has not been added yet appears as a learner.
+// ListVoterSets returns the outgoing voters, the incoming voters, and the members that the leader will make the voters
+// under clusterMap. The three are equal unless the members are changing. A node that has not been added yet appears as
+// a learner.
 func (membership Membership) ListVoterSets(clusterMap *cluster.Map) [][]tablet.Member {
-	outgoing := slices.DeleteFunc(slices.Clone(membership.Members), func(member tablet.Member) bool { return !member.IsVoter || member.IsJoining })
-	incoming := slices.DeleteFunc(slices.Clone(membership.Members), func(member tablet.Member) bool { return !member.IsVoter || member.IsLeaving })
+	outgoing := slices.DeleteFunc(slices.Clone(membership.Members), func(member tablet.Member) bool {
+		return !member.IsVoter || member.IsJoining
+	})
+	incoming := slices.DeleteFunc(slices.Clone(membership.Members), func(member tablet.Member) bool {
+		return !member.IsVoter || member.IsLeaving
+	})
 	var desired []tablet.Member
 	for _, peer := range listDesiredVoters(membership.Members, clusterMap, clusterMap.Tablets[membership.Tablet].Move) {
 		member := tablet.Member{Peer: peer}
-		if index := slices.IndexFunc(membership.Members, func(member tablet.Member) bool { return member.Peer.ID == peer.ID }); index >= 0 {
+		index := slices.IndexFunc(membership.Members, func(member tablet.Member) bool {
+			return member.Peer.ID == peer.ID
+		})
+		if index >= 0 {
 			member = membership.Members[index]
 		}
 		desired = append(desired, member)
@@ -56,7 +64,8 @@ func (membership Membership) ListVoterSets(clusterMap *cluster.Map) [][]tablet.M
 	return [][]tablet.Member{outgoing, incoming, desired}
 }
 
-// ReconcileMembers replaces the members whose nodes are gone or draining, carries out the tablet's move, and keeps the cluster map's record current.
+// ReconcileMembers replaces the members whose nodes are gone or draining, carries out the tablet's move, and keeps the
+// cluster map's record current.
 func ReconcileMembers(ctx context.Context, client *mapclient.Client, leader *tablet.Leader, lineage *fencing.Keeper) {
 	var settledVersion uint64
 	clock.RunPeriodically(ctx, "reconcile tablet members", membershipCheckInterval, func(ctx context.Context) error {
@@ -70,7 +79,8 @@ func ReconcileMembers(ctx context.Context, client *mapclient.Client, leader *tab
 		defer cancel()
 		// A leader that counts as down may be unable to reach the nodes of its volumes, or its own replacement.
 		move := clusterMap.Tablets[leader.GetID()].Move
-		if self, exists := clusterMap.Nodes[leader.GetNodeID()]; exists && (!self.IsInService() || move.From == leader.GetNodeID()) {
+		self, exists := clusterMap.Nodes[leader.GetNodeID()]
+		if exists && (!self.IsInService() || move.From == leader.GetNodeID()) {
 			if successors := listSuccessors(leader, clusterMap, move); len(successors) > 0 {
 				successor := successors[rand.IntN(len(successors))].Peer
 				if self.State != cluster.NodeUp {
@@ -109,7 +119,8 @@ func ReconcileMembers(ctx context.Context, client *mapclient.Client, leader *tab
 // listSuccessors returns the voters that are in service and have caught up, and are not moving away.
 func listSuccessors(leader *tablet.Leader, clusterMap *cluster.Map, move cluster.ReplicaMove) []tablet.Member {
 	return slices.DeleteFunc(leader.ListMembers(), func(member tablet.Member) bool {
-		return !member.IsVoter || !member.IsCurrent || member.Peer.ID == move.From || !clusterMap.Nodes[member.Peer.ID].IsInService()
+		return !member.IsVoter || !member.IsCurrent || member.Peer.ID == move.From ||
+			!clusterMap.Nodes[member.Peer.ID].IsInService()
 	})
 }
 

@@ -77,13 +77,17 @@ func (usage CohortUsage) AddVolume(clusterMap *cluster.Map, state *volumemeta.Vo
 	logicalBytes := state.Usage.LogicalBytes - state.Usage.OldCopyBytes
 	storedBytes, remainingCount := state.Usage.GetStoredBytes(state.Code.ListRoles(state.Profile)...), int64(len(nodes))
 	for cohort, slotCount := range slotCounts {
-		share := CohortBytes{LogicalBytes: logicalBytes * slotCount / remainingCount, StoredBytes: storedBytes * slotCount / remainingCount}
+		share := CohortBytes{
+			LogicalBytes: logicalBytes * slotCount / remainingCount,
+			StoredBytes:  storedBytes * slotCount / remainingCount,
+		}
 		share.LogicalBytesByProfile = map[string]int64{state.Profile.String(): share.LogicalBytes}
 		if len(slotCounts) > 1 {
 			share.SharedLogicalBytes = share.LogicalBytes
 		}
 		usage.addBytes(cohort, share)
-		logicalBytes, storedBytes, remainingCount = logicalBytes-share.LogicalBytes, storedBytes-share.StoredBytes, remainingCount-slotCount
+		logicalBytes, storedBytes, remainingCount = logicalBytes-share.LogicalBytes, storedBytes-share.StoredBytes,
+			remainingCount-slotCount
 	}
 }
 

@@ -17,7 +17,8 @@ func newDurationMap(sharesLink bool, buildRates [4]int64) *cluster.Map {
 	for index, rate := range buildRates {
 		id := topology.NodeID(1 + index)
 		clusterMap.Nodes[id] = cluster.Node{State: cluster.NodeUp, NodeInfo: cluster.NodeInfo{
-			ID: id, Host: "host", Roles: []config.Role{config.RoleStorage}, LinkBandwidth: 100e6, SharesLink: sharesLink,
+			ID: id, Host: "host", Roles: []config.Role{config.RoleStorage}, LinkBandwidth: 100e6,
+			SharesLink: sharesLink,
 			BuildRates: cluster.BuildRates{Read: rate, Write: rate, IsMeasured: rate > 0},
 		}}
 	}

@@ -29,7 +29,9 @@ func (demands LinkDemands) addDemand(node topology.NodeID, added LinkDemand) {
 }
 
 // AddVolume takes the minimum traffic of the volume's conversion. Its reads are those of the last data slots.
-func (demands LinkDemands) AddVolume(clusterMap *cluster.Map, state *volumemeta.VolumeState, minimum volumemeta.Traffic) {
+func (demands LinkDemands) AddVolume(
+	clusterMap *cluster.Map, state *volumemeta.VolumeState, minimum volumemeta.Traffic,
+) {
 	if minimum.NetworkBytes == 0 {
 		return
 	}

@@ -28,7 +28,8 @@ type NodeUsage struct {
 	_ struct{} `cbor:",toarray"`
 	// ShardCount includes pending and retiring shards. It is 0 only if no volume names the node.
 	ShardCount int
-	// StoredBytes is the size of the current shards, and PlannedBytes that size once the operations in progress have committed.
+	// StoredBytes is the size of the current shards, and PlannedBytes that size once the operations in progress have
+	// committed.
 	StoredBytes, PlannedBytes int64
 }
 
@@ -152,9 +153,11 @@ func DescribeTolerance(tolerance int) string {
 	return fmt.Sprintf("would survive %s", english.Plural(tolerance, "further node loss", ""))
 }
 
-// CollectPreviews combines the previews of all object tablets. If their drains together exceed the free space of a node,
-// it repeats them in sequence, each with the space that the earlier ones leave.
-func CollectPreviews(ctx context.Context, client *mapclient.Client, clusterMap *cluster.Map, request PreviewRequest) (Preview, error) {
+// CollectPreviews combines the previews of all object tablets. If their drains together exceed the free space of a
+// node, it repeats them in sequence, each with the space that the earlier ones leave.
+func CollectPreviews(
+	ctx context.Context, client *mapclient.Client, clusterMap *cluster.Map, request PreviewRequest,
+) (Preview, error) {
 	total := NewPreview()
 	request.MapVersion = clusterMap.Version
 	err := fanout.CallTablets(ctx, client, clusterMap, PreviewNodes, request, total.addPreview)

@@ -34,7 +34,9 @@ func TestRackTolerance(t *testing.T) {
 		require.NoError(t, err)
 		clusterMap := &cluster.Map{Nodes: map[topology.NodeID]cluster.Node{}}
 		for slot, rack := range test.racks {
-			info := cluster.NodeInfo{ID: topology.NodeID(slot + 1), Rack: string(rack), Roles: []config.Role{config.RoleStorage}}
+			info := cluster.NodeInfo{
+				ID: topology.NodeID(slot + 1), Rack: string(rack), Roles: []config.Role{config.RoleStorage},
+			}
 			node := cluster.Node{NodeInfo: info}
 			if rack >= 'a' {
 				node.State = cluster.NodeUp
@@ -45,8 +47,10 @@ func TestRackTolerance(t *testing.T) {
 		state.Code, state.Profile = erasure.Code{DataSlots: 12, ParitySlots: 4, Basis: erasure.Nested}, profile
 		state.Usage.BlocksByUsedSlots = map[int]int64{test.usedSlots: 1}
 		for _, role := range state.Code.ListRoles(profile) {
-			state.Shards = append(state.Shards, volumemeta.Shard{Role: role, Node: topology.NodeID(state.Code.GetSlot(role) + 1)})
+			state.Shards = append(state.Shards,
+				volumemeta.Shard{Role: role, Node: topology.NodeID(state.Code.GetSlot(role) + 1)})
 		}
-		require.Equal(t, RackTolerance{test.expectedCount, test.expectedCriticalRacks}, GetRackTolerance(clusterMap, &state), name)
+		require.Equal(t, RackTolerance{test.expectedCount, test.expectedCriticalRacks},
+			GetRackTolerance(clusterMap, &state), name)
 	}
 }

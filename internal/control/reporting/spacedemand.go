@@ -52,7 +52,8 @@ func (demands SpaceDemands) addDemand(node topology.NodeID, added SpaceDemand) {
 	demand.GrowthBytes += added.GrowthBytes
 	demand.MaxTransientBytes = max(demand.MaxTransientBytes, added.MaxTransientBytes)
 	demand.ReclaimedBytes += added.ReclaimedBytes
-	if added.Smallest.WrittenBytes > 0 && (demand.Smallest.WrittenBytes == 0 || added.Smallest.WrittenBytes < demand.Smallest.WrittenBytes) {
+	if added.Smallest.WrittenBytes > 0 && (demand.Smallest.WrittenBytes == 0 ||
+		added.Smallest.WrittenBytes < demand.Smallest.WrittenBytes) {
 		demand.Smallest = added.Smallest
 	}
 	if added.Largest.WrittenBytes > demand.Largest.WrittenBytes {
@@ -77,10 +78,12 @@ type SpaceShortfall struct {
 	// Node is empty for added parity slots, which may go to any node. The sizes are then sums over the nodes.
 	Node          string `json:"node"`
 	RequiredBytes int64  `json:"required_bytes"`
-	// AvailableBytes is what the conversion may take. KeptBytes is the further free space that it must leave to clients.
+	// AvailableBytes is what the conversion may take. KeptBytes is the further free space that it must leave to
+	// clients.
 	AvailableBytes int64 `json:"available_bytes"`
 	KeptBytes      int64 `json:"kept_for_clients_bytes"`
-	// ShortfallBytes is the space to add or free. It exceeds RequiredBytes less AvailableBytes if clients lack part of theirs.
+	// ShortfallBytes is the space to add or free. It exceeds RequiredBytes less AvailableBytes if clients lack part of
+	// theirs.
 	ShortfallBytes int64 `json:"shortfall_bytes"`
 }
 
@@ -89,12 +92,14 @@ func (demands SpaceDemands) ListShortfalls(nodes []cluster.NodeInfo) (shortfalls
 	unplaced := SpaceShortfall{RequiredBytes: demands[0].GrowthBytes}
 	for _, node := range nodes {
 		growth := SpaceShortfall{
-			Node: node.Name, RequiredBytes: demands[node.ID].getRequiredBytes(shard.GrowthUse), AvailableBytes: node.GetFreeBytes(shard.GrowthUse),
+			Node: node.Name, RequiredBytes: demands[node.ID].getRequiredBytes(shard.GrowthUse),
+			AvailableBytes: node.GetFreeBytes(shard.GrowthUse),
 		}
 		growth.KeptBytes = node.FreeBytes - growth.AvailableBytes
 		growth.ShortfallBytes = growth.RequiredBytes + node.ReservedBytes - node.FreeBytes
 		replacement := SpaceShortfall{
-			Node: node.Name, RequiredBytes: demands[node.ID].getRequiredBytes(shard.ReplacementUse), AvailableBytes: node.GetFreeBytes(shard.ReplacementUse),
+			Node: node.Name, RequiredBytes: demands[node.ID].getRequiredBytes(shard.ReplacementUse),
+			AvailableBytes: node.GetFreeBytes(shard.ReplacementUse),
 		}
 		replacement.ShortfallBytes = replacement.RequiredBytes - replacement.AvailableBytes
 		if growth.RequiredBytes > growth.AvailableBytes {
@@ -109,6 +114,8 @@ func (demands SpaceDemands) ListShortfalls(nodes []cluster.NodeInfo) (shortfalls
 	if unplaced.ShortfallBytes > 0 {
 		shortfalls = append(shortfalls, unplaced)
 	}
-	slices.SortStableFunc(shortfalls, func(a, b SpaceShortfall) int { return cmp.Compare(b.ShortfallBytes, a.ShortfallBytes) })
+	slices.SortStableFunc(shortfalls, func(a, b SpaceShortfall) int {
+		return cmp.Compare(b.ShortfallBytes, a.ShortfallBytes)
+	})
 	return shortfalls
 }

@@ -43,7 +43,8 @@ type Summary struct {
 	LogicalBytesByProfile                              map[string]int64
 	LogicalBytesByFaultTolerance                       map[int]int64
 	LogicalBytesOffPolicy, LogicalBytesNotRackTolerant int64
-	// UndecodableBlockCount sums volumemeta.Volume.UndecodableBlocks. LogicalBytesByFaultTolerance has their bytes below 0.
+	// UndecodableBlockCount sums volumemeta.Volume.UndecodableBlocks. LogicalBytesByFaultTolerance has their bytes
+	// below 0.
 	UndecodableBlockCount int64
 	// LogicalBytesShared is in volumes with slots in several cohorts. For LogicalBytesOverridden of them, another
 	// cohort's policy overrides that of the primary cohort.
@@ -57,7 +58,8 @@ type Summary struct {
 	Converted, Remaining volumemeta.ConversionTotals
 	// RetiringBytes is the logical size of the converted volumes of that wave that still have their old parity.
 	RetiringBytes int64
-	// ForcedMoveBytes and ForcedScrubBytes sum the functions of those names in package planner. They are 0 except in a preview.
+	// ForcedMoveBytes and ForcedScrubBytes sum the functions of those names in package planner. They are 0 except in a
+	// preview.
 	ForcedMoveBytes, ForcedScrubBytes int64
 	// SpaceDemands and LinkDemands are empty except in a preview.
 	SpaceDemands SpaceDemands
@@ -66,7 +68,8 @@ type Summary struct {
 	// collection request have yet to finish.
 	Conversion, Repair, Scrub, Collection Backlog
 	Packing                               PackingSummary
-	// PackedOldCopyBytes have been moved out of packed rows, and keep those stored. Packing.DeadBytes omits a row without live members.
+	// PackedOldCopyBytes have been moved out of packed rows, and keep those stored. Packing.DeadBytes omits a row
+	// without live members.
 	PackedOldCopyBytes int64
 	// Outbox is zero except in a TabletReport.
 	Outbox OutboxBacklog `cbor:",omitzero"`
@@ -78,8 +81,8 @@ type Summary struct {
 	ConvertingCounts map[string]int
 	// CancelledOpenCount is the number of volumes that still accept rows in the profile of a cancelled conversion.
 	CancelledOpenCount int
-	// ConversionByCohort holds, for each cohort of the active wave, the part of Conversion that has a shard in it, paused or
-	// not. A cohort without such a volume is absent.
+	// ConversionByCohort holds, for each cohort of the active wave, the part of Conversion that has a shard in it,
+	// paused or not. A cohort without such a volume is absent.
 	ConversionByCohort map[string]ConversionBacklog
 	// OldestUnconverted is the earliest creation time in the Conversion backlog. It is zero if that is empty, or has a
 	// volume that precedes the wave.
@@ -93,7 +96,8 @@ type ConversionBacklog struct {
 }
 
 func (total *ConversionBacklog) addBacklog(other ConversionBacklog) {
-	if other.Backlog.VolumeCount > 0 && (total.Backlog.VolumeCount == 0 || other.OldestCreatedAt.Before(total.OldestCreatedAt)) {
+	if other.Backlog.VolumeCount > 0 && (total.Backlog.VolumeCount == 0 ||
+		other.OldestCreatedAt.Before(total.OldestCreatedAt)) {
 		total.OldestCreatedAt = other.OldestCreatedAt
 	}
 	total.Backlog.AddBacklog(other.Backlog)
@@ -137,15 +141,18 @@ func (backlog *Backlog) AddVolume(id shard.VolumeID, step planner.Step) {
 func (backlog *Backlog) AddBacklog(other Backlog) {
 	backlog.VolumeCount += other.VolumeCount
 	backlog.BlockedCount += other.BlockedCount
-	backlog.Blocked = append(backlog.Blocked, other.Blocked[:min(len(other.Blocked), maxListedVolumes-len(backlog.Blocked))]...)
+	backlog.Blocked = append(backlog.Blocked,
+		other.Blocked[:min(len(other.Blocked), maxListedVolumes-len(backlog.Blocked))]...)
 	backlog.WaitReason = cmp.Or(backlog.WaitReason, other.WaitReason)
 }
 
 // NewSummary returns the summary of no volume.
 func NewSummary() Summary {
 	return Summary{
-		LogicalBytesByProfile: map[string]int64{}, LogicalBytesByFaultTolerance: map[int]int64{}, SpaceDemands: SpaceDemands{},
-		ConvertingCounts: map[string]int{}, ConversionByCohort: map[string]ConversionBacklog{}, LinkDemands: LinkDemands{},
+		LogicalBytesByProfile: map[string]int64{}, LogicalBytesByFaultTolerance: map[int]int64{},
+		SpaceDemands:     SpaceDemands{},
+		ConvertingCounts: map[string]int{}, ConversionByCohort: map[string]ConversionBacklog{},
+		LinkDemands: LinkDemands{},
 	}
 }
 
@@ -164,12 +171,16 @@ func (summary *Summary) AddCohortBacklog(cohort string, backlog ConversionBacklo
 }
 
 // CollectSummaries adds up the summaries of all object tablets.
-func CollectSummaries(ctx context.Context, client *mapclient.Client, clusterMap *cluster.Map, preview *cluster.Config) (Summary, error) {
+func CollectSummaries(
+	ctx context.Context, client *mapclient.Client, clusterMap *cluster.Map, preview *cluster.Config,
+) (Summary, error) {
 	return RequestSummaries(ctx, client, clusterMap, SummaryRequest{MapVersion: clusterMap.Version, Preview: preview})
 }
 
 // RequestSummaries adds up the answers of all object tablets to request.
-func RequestSummaries(ctx context.Context, client *mapclient.Client, clusterMap *cluster.Map, request SummaryRequest) (Summary, error) {
+func RequestSummaries(
+	ctx context.Context, client *mapclient.Client, clusterMap *cluster.Map, request SummaryRequest,
+) (Summary, error) {
 	total := NewSummary()
 	err := fanout.CallTablets(ctx, client, clusterMap, GetSummary, request, total.addSummary)
 	return total, err
@@ -227,13 +238,15 @@ func (summary *Summary) addSummary(other Summary) {
 type PackingSummary struct {
 	// UnpackedBytes are in small rows. DeadBytes were deleted from packed rows that are still stored.
 	UnpackedBytes, DeadBytes int64
-	// PackedBytes have been moved out of small rows, and CompactedBytes out of other rows, since the cluster was created.
+	// PackedBytes have been moved out of small rows, and CompactedBytes out of other rows, since the cluster was
+	// created.
 	PackedBytes, CompactedBytes int64
 	// MovingCount is the number of rows that are being built.
 	MovingCount int
 	// Failure is the error of a tablet's latest pass, if there is one.
 	Failure string
-	// RequestFailure is the error with which a tablet has given up the moves of the latest `gc`. No background pass changes it.
+	// RequestFailure is the error with which a tablet has given up the moves of the latest `gc`. No background pass
+	// changes it.
 	RequestFailure string
 }
 

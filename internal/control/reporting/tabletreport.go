@@ -13,8 +13,8 @@ const GetTabletReport tablet.Method[TabletReportRequest, TabletReport] = "contro
 // TabletReportRequest asks for a report under a cluster map of at least MapVersion.
 type TabletReportRequest struct {
 	MapVersion uint64
-	// UsesPublishedSummary selects the summary of the scheduler's latest pass, which needs neither the index's mutex nor
-	// any decision. It lacks the fields that only waves and collections wait for.
+	// UsesPublishedSummary selects the summary of the scheduler's latest pass, which needs neither the index's mutex
+	// nor any decision. It lacks the fields that only waves and collections wait for.
 	UsesPublishedSummary bool
 	// MaxPassWait is how long an outdated published summary may wait for its replacement.
 	MaxPassWait time.Duration

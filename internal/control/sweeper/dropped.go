@@ -182,7 +182,8 @@ func (tracker *DeletionTracker) FinishDeletions(ctx context.Context) error {
 	}
 	var results SweepResults
 	if len(rows) > 0 {
-		// A node that is not up in a map newer than rows is swept when it returns, and every node at the end of a quarantine, so those records can go.
+		// A node that is not up in a map newer than rows is swept when it returns, and every node at the end of a
+		// quarantine, so those records can go.
 		clusterMap, err := tracker.Cluster.SyncMap(ctx)
 		if err != nil {
 			return err
@@ -224,30 +225,36 @@ func (tracker *DeletionTracker) RemoveDroppedRecords(ctx context.Context) error 
 	return nil
 }
 
-func (tracker *DeletionTracker) deleteDroppedShards(ctx context.Context, clusterMap *cluster.Map, rows []table.Row[droppedShard]) SweepResults {
+func (tracker *DeletionTracker) deleteDroppedShards(
+	ctx context.Context, clusterMap *cluster.Map, rows []table.Row[droppedShard],
+) SweepResults {
 	shardsByPeer, results := map[topology.Peer][]shard.ID{}, SweepResults{}
 	for _, row := range rows {
-		if node := clusterMap.Nodes[row.Record.Node]; node.IsUpStorage() && !clusterMap.Restore.IsQuarantined(row.Record.Shard) {
+		node := clusterMap.Nodes[row.Record.Node]
+		if node.IsUpStorage() && !clusterMap.Restore.IsQuarantined(row.Record.Shard) {
 			shardsByPeer[node.GetPeer()] = append(shardsByPeer[node.GetPeer()], row.Record.Shard)
 		} else {
 			tracker.NoteDeletion(row.Record.Shard, true)
 		}
 	}
 	var mutex sync.Mutex
-	fanout.RunOnNodes(ctx, tracker.Cluster, slices.Collect(maps.Keys(shardsByPeer)), func(ctx context.Context, peer topology.Peer) {
-		deleted, err := deleteOrphans(ctx, tracker.Storage, peer, shardsByPeer[peer])
-		for _, id := range deleted {
-			tracker.NoteDeletion(id, true)
-		}
-		mutex.Lock()
-		defer mutex.Unlock()
-		results[peer.ID] = newSweepResult(len(deleted), err)
-	})
+	fanout.RunOnNodes(ctx, tracker.Cluster, slices.Collect(maps.Keys(shardsByPeer)),
+		func(ctx context.Context, peer topology.Peer) {
+			deleted, err := deleteOrphans(ctx, tracker.Storage, peer, shardsByPeer[peer])
+			for _, id := range deleted {
+				tracker.NoteDeletion(id, true)
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			results[peer.ID] = newSweepResult(len(deleted), err)
+		})
 	return results
 }
 
 // finishPass returns the failure of the node with the lowest ID, if any.
-func (tracker *DeletionTracker) finishPass(clusterMap *cluster.Map, coveredCount int, isListed bool, results SweepResults) (err error) {
+func (tracker *DeletionTracker) finishPass(
+	clusterMap *cluster.Map, coveredCount int, isListed bool, results SweepResults,
+) (err error) {
 	tracker.mutex.Lock()
 	defer tracker.mutex.Unlock()
 	failures := map[topology.NodeID]FailureStreak{}
@@ -259,6 +266,9 @@ func (tracker *DeletionTracker) finishPass(clusterMap *cluster.Map, coveredCount
 	}
 	// A full batch that fails on every node would be listed again forever.
 	isStuck := len(results) > 0 && len(failures) == len(results)
-	tracker.coveredCount, tracker.isListed, tracker.failures, tracker.lastFailure = coveredCount, isListed || isStuck, failures, err
+	tracker.coveredCount = coveredCount
+	tracker.isListed = isListed || isStuck
+	tracker.failures = failures
+	tracker.lastFailure = err
 	return err
 }

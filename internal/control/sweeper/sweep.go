@@ -38,7 +38,8 @@ const (
 	copyVerificationTimeout = 4 * time.Second
 	// copySearchTimeout is the age of a sweep from which its queries verify no original, and so keep all copies.
 	copySearchTimeout = 10 * time.Second
-	// orphanSearchTimeout is the age of a sweep at which its queries end, so that it can still delete the confirmed orphans.
+	// orphanSearchTimeout is the age of a sweep at which its queries end, so that it can still delete the confirmed
+	// orphans.
 	orphanSearchTimeout = MaxSweepDuration - sweepTimeout/2
 	// MaxSweepDuration bounds SweepNodes.
 	MaxSweepDuration = time.Minute
@@ -64,7 +65,8 @@ type OrphanReply struct {
 	KeptCopies []strayCopy
 }
 
-// shardFile is a shard on one node. Another node has a file of the same name only if a directory has been copied or moved.
+// shardFile is a shard on one node. Another node has a file of the same name only if a directory has been copied or
+// moved.
 type shardFile struct {
 	_     struct{} `cbor:",toarray"`
 	Shard shard.ID
@@ -114,9 +116,13 @@ func SweepNodes(ctx context.Context, client *mapclient.Client, request SweepRequ
 		listings[peer.ID], results[peer.ID] = shards, newSweepResult(0, err)
 	})
 	err := search.findOrphans(ctx, client, request.RootLineage, listings)
-	listed := slices.DeleteFunc(slices.Clone(request.Nodes), func(peer topology.Peer) bool { return results[peer.ID].Failure != "" })
+	listed := slices.DeleteFunc(slices.Clone(request.Nodes), func(peer topology.Peer) bool {
+		return results[peer.ID].Failure != ""
+	})
 	fanout.RunOnNodes(ctx, client, listed, func(ctx context.Context, peer topology.Peer) {
-		orphans := slices.DeleteFunc(listings[peer.ID], func(id shard.ID) bool { return !search.isOrphan[shardFile{Shard: id, Node: peer.ID}] })
+		orphans := slices.DeleteFunc(listings[peer.ID], func(id shard.ID) bool {
+			return !search.isOrphan[shardFile{Shard: id, Node: peer.ID}]
+		})
 		deleted, err := deleteOrphans(ctx, storageClient, peer, orphans)
 		keptCopies := search.keptCopies[peer.ID]
 		err = cmp.Or(err, trimCopies(ctx, storageClient, peer, keptCopies), storageClient.EraseJournal(ctx, peer))
@@ -154,7 +160,9 @@ func newOrphanSearch(callTablet func(context.Context, tablet.ID, OrphanQuery) (O
 }
 
 // findOrphans records the orphans that the other tablets have confirmed, even if one tablet fails.
-func (search *orphanSearch) findOrphans(ctx context.Context, client *mapclient.Client, rootLineage storage.Lineage, listings map[topology.NodeID][]shard.ID) error {
+func (search *orphanSearch) findOrphans(
+	ctx context.Context, client *mapclient.Client, rootLineage storage.Lineage, listings map[topology.NodeID][]shard.ID,
+) error {
 	// The map is newer than the listings, so it has the tablet of every file that this cluster has issued.
 	clusterMap, err := client.SyncMap(ctx)
 	if err != nil {
@@ -182,7 +190,8 @@ func (search *orphanSearch) findOrphans(ctx context.Context, client *mapclient.C
 	return search.queryTablets(ctx, queries)
 }
 
-// queryTablets depends on the random iteration order of queries: each retry of an incomplete search starts at other tablets.
+// queryTablets depends on the random iteration order of queries: each retry of an incomplete search starts at other
+// tablets.
 func (search *orphanSearch) queryTablets(ctx context.Context, queries map[tablet.ID]OrphanQuery) error {
 	ctx, cancel := context.WithDeadline(ctx, search.startedAt.Add(orphanSearchTimeout))
 	defer cancel()
@@ -212,7 +221,9 @@ func (search *orphanSearch) queryTablet(ctx context.Context, tabletID tablet.ID,
 }
 
 // deleteOrphans goes on after a file that cannot be deleted, and returns the first error.
-func deleteOrphans(ctx context.Context, client *shardclient.Client, peer topology.Peer, orphans []shard.ID) (deleted []shard.ID, err error) {
+func deleteOrphans(
+	ctx context.Context, client *shardclient.Client, peer topology.Peer, orphans []shard.ID,
+) (deleted []shard.ID, err error) {
 	for _, orphan := range orphans {
 		if deleteErr := client.DeleteShard(ctx, storage.Location{Shard: orphan, Peer: peer}); deleteErr != nil {
 			err = cmp.Or(err, deleteErr)
@@ -239,7 +250,8 @@ func NewOrphanSelector(dependencies Dependencies) *OrphanSelector {
 // SelectConfirmedOrphans fails unless the root that has requested the sweep confirms this tablet's group.
 func (selector *OrphanSelector) SelectConfirmedOrphans(ctx context.Context, query OrphanQuery) (OrphanReply, error) {
 	if len(query.Nodes) != len(query.Shards) {
-		return OrphanReply{}, errkind.Invalid.Errorf("the query has %d nodes for %d shards", len(query.Nodes), len(query.Shards))
+		return OrphanReply{}, errkind.Invalid.Errorf("the query has %d nodes for %d shards", len(query.Nodes),
+			len(query.Shards))
 	}
 	if err := selector.Budget.WaitForTurn(ctx, budget.ScanWork); err != nil {
 		return OrphanReply{}, err
@@ -288,7 +300,8 @@ func selectOrphans(reader tablet.Reader, clusterMap *cluster.Map, query OrphanQu
 			return nil, err
 		case clusterMap.Restore.IsQuarantined(id):
 			// This leader has reported a regression after the sweep read its map.
-		case !query.RestoreEpoch.IsLaterThan(id) && (id.Volume.GetSequence() > lastSequence || !isDeleted && id.Number >= volume.ShardCount):
+		case !query.RestoreEpoch.IsLaterThan(id) &&
+			(id.Volume.GetSequence() > lastSequence || !isDeleted && id.Number >= volume.ShardCount):
 			logQuarantine(id)
 		case isDeleted || !volume.HasShard(id.Number):
 			orphans = append(orphans, shardFile{Shard: id, Node: query.Nodes[index]})

@@ -24,7 +24,8 @@ func TestSlowVerificationsOfCopiesLeaveTimeToDeleteAllOrphans(t *testing.T) {
 				id := shard.ID{Volume: shard.VolumeID(tabletID)}
 				queries[tabletID] = OrphanQuery{Shards: []shard.ID{id, id}, Nodes: []topology.NodeID{1, 2}}
 			}
-			search := newOrphanSearch(func(ctx context.Context, _ tablet.ID, query OrphanQuery) (reply OrphanReply, err error) {
+			search := newOrphanSearch(func(ctx context.Context, _ tablet.ID, query OrphanQuery) (reply OrphanReply,
+				err error) {
 				if !query.KeepsAllCopies {
 					err = clock.Sleep(ctx, copyVerificationTimeout)
 				}
@@ -35,7 +36,8 @@ func TestSlowVerificationsOfCopiesLeaveTimeToDeleteAllOrphans(t *testing.T) {
 				return OrphanReply{Orphans: []shardFile{orphan}, KeptCopies: []strayCopy{{File: copied}}}, err
 			})
 			require.NoError(t, search.queryTablets(t.Context(), queries))
-			require.Less(t, time.Since(search.startedAt), MaxSweepDuration-sweepTimeout, "no time remains for the deletions")
+			require.Less(t, time.Since(search.startedAt), MaxSweepDuration-sweepTimeout,
+				"no time remains for the deletions")
 			keptCount := len(search.keptCopies[2])
 			require.Equal(t, isOriginalComplete, keptCount < tabletCount)
 			require.Len(t, search.isOrphan, 2*tabletCount-keptCount)
@@ -52,7 +54,8 @@ func TestUnresponsiveTabletLeavesTimeToDeleteTheConfirmedOrphans(t *testing.T) {
 			}
 			return OrphanReply{Orphans: []shardFile{{Node: 1}}}, nil
 		})
-		require.ErrorIs(t, search.queryTablets(t.Context(), map[tablet.ID]OrphanQuery{1: {}, 2: {}}), context.DeadlineExceeded)
+		require.ErrorIs(t, search.queryTablets(t.Context(), map[tablet.ID]OrphanQuery{1: {}, 2: {}}),
+			context.DeadlineExceeded)
 		require.Less(t, time.Since(search.startedAt), MaxSweepDuration)
 		require.Len(t, search.isOrphan, 1)
 	})

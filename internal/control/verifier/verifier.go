@@ -44,8 +44,8 @@ func New(dependencies Dependencies) *Verifier {
 	return &Verifier{dependencies}
 }
 
-// verifyReport returns the shards that report shows to be newly damaged. If the reported blocks pass their checksums, it
-// compares them with the tablet's own copy of the extent.
+// verifyReport returns the shards that report shows to be newly damaged. If the reported blocks pass their checksums,
+// it compares them with the tablet's own copy of the extent.
 func (verifier *Verifier) verifyReport(ctx context.Context, report volumeapi.DamageReport) (planner.Findings, error) {
 	ctx, cancel := context.WithTimeout(ctx, verificationTimeout)
 	defer cancel()
@@ -64,8 +64,10 @@ func (verifier *Verifier) verifyReport(ctx context.Context, report volumeapi.Dam
 		return nil, err
 	}
 	blocks := shard.NewRanges(report.Extent.Block, report.Extent.GetShape(volume.Code.DataSlots).ChunkBlocks)
-	if _, err := verifier.Storage.SignRanges(ctx, verifier.Cluster.GetMap().LocateShard(&volume.Volume, shards[index]), blocks, 0); err == nil {
-		findings, isReported := planner.Findings{}, func(extent shard.Extent) bool { return extent.Offset == report.Extent.Offset }
+	if _, err := verifier.Storage.SignRanges(ctx, verifier.Cluster.GetMap().LocateShard(&volume.Volume, shards[index]),
+		blocks, 0); err == nil {
+		findings := planner.Findings{}
+		isReported := func(extent shard.Extent) bool { return extent.Offset == report.Extent.Offset }
 		return findings, verifier.verifyRowMembers(ctx, &volume.Volume, report.Extent.Block, isReported, findings)
 	}
 	return planner.Findings{report.ShardNumber: planner.FoundIncomplete}, nil
@@ -78,42 +80,49 @@ func (verifier *Verifier) ReportDamage(ctx context.Context, report volumeapi.Dam
 	ctx = context.WithoutCancel(ctx)
 	findings, err := verifier.verifyReport(ctx, report)
 	if err != nil {
-		verifier.Logger.Warn("failed to verify a report of damage", "volume", report.Extent.Volume, "block", report.Extent.Block, "error", err)
+		verifier.Logger.Warn("failed to verify a report of damage", "volume", report.Extent.Volume, "block",
+			report.Extent.Block, "error", err)
 	}
 	if len(findings) == 0 {
 		return metadata.Empty{}, nil
 	}
 	defer verifier.OnDamage(report.Extent.Volume)
-	return metadata.Empty{}, tablet.UpdateLocally(ctx, verifier.Leader, "", func(transaction *tablet.Transaction) error {
-		if isLive, err := volumemeta.IsExtentLive(transaction, report.Extent); err != nil || !isLive {
-			return err
-		}
-		volume, err := volumemeta.ReadVolume(transaction, report.Extent.Volume)
-		if err != nil {
-			return err
-		}
-		next := volume.CloneVolume()
-		for number := range findings {
-			next.MarkDamage(number, volumemeta.Incomplete)
-		}
-		if planner.CountDamagedShards(&next) == planner.CountDamagedShards(&volume.Volume) {
-			return nil
-		}
-		return volumemeta.SwapVolume(transaction, volume, &next)
-	})
+	return metadata.Empty{}, tablet.UpdateLocally(ctx, verifier.Leader, "",
+		func(transaction *tablet.Transaction) error {
+			if isLive, err := volumemeta.IsExtentLive(transaction, report.Extent); err != nil || !isLive {
+				return err
+			}
+			volume, err := volumemeta.ReadVolume(transaction, report.Extent.Volume)
+			if err != nil {
+				return err
+			}
+			next := volume.CloneVolume()
+			for number := range findings {
+				next.MarkDamage(number, volumemeta.Incomplete)
+			}
+			if planner.CountDamagedShards(&next) == planner.CountDamagedShards(&volume.Volume) {
+				return nil
+			}
+			return volumemeta.SwapVolume(transaction, volume, &next)
+		})
 }
 
 // ListRowMembers is a linearizable volumemeta.ListRowMembers.
-func ListRowMembers(ctx context.Context, leader *tablet.Leader, id shard.VolumeID, firstBlock int64) ([]volumemeta.Member, error) {
+func ListRowMembers(
+	ctx context.Context, leader *tablet.Leader, id shard.VolumeID, firstBlock int64,
+) ([]volumemeta.Member, error) {
 	return tablet.View(ctx, leader, func(reader tablet.Reader) ([]volumemeta.Member, error) {
 		return volumemeta.ListRowMembers(reader, id, firstBlock)
 	})
 }
 
-// punchForeignBlocks turns the storage.ForeignBlocks of a live extent into erasures, and adds their shards to findings. A
-// build knows no extents, and would otherwise copy those blocks or compute parity from them.
-func (verifier *Verifier) punchForeignBlocks(ctx context.Context, volume *volumemeta.Volume, extent shard.Extent, findings planner.Findings) error {
-	found, err := verifier.Storage.FindForeignBlocks(qos.WithClass(ctx, qos.ClassScrub), extent, volume.Code.DataSlots, verifier.Cluster.GetMap().LocateSources(volume))
+// punchForeignBlocks turns the storage.ForeignBlocks of a live extent into erasures, and adds their shards to findings.
+// A build knows no extents, and would otherwise copy those blocks or compute parity from them.
+func (verifier *Verifier) punchForeignBlocks(
+	ctx context.Context, volume *volumemeta.Volume, extent shard.Extent, findings planner.Findings,
+) error {
+	found, err := verifier.Storage.FindForeignBlocks(qos.WithClass(ctx, qos.ClassScrub), extent, volume.Code.DataSlots,
+		verifier.Cluster.GetMap().LocateSources(volume))
 	if err != nil || len(found) == 0 {
 		return err
 	}
@@ -122,7 +131,8 @@ func (verifier *Verifier) punchForeignBlocks(ctx context.Context, volume *volume
 		return err
 	}
 	for _, foreign := range found {
-		verifier.Logger.Error("shard differs from the digest in an extent", "shard", foreign.Location.Shard, "first_block", foreign.Blocks[0].Start)
+		verifier.Logger.Error("shard differs from the digest in an extent", "shard", foreign.Location.Shard,
+			"first_block", foreign.Blocks[0].Start)
 		if clusterMap.Restore.IsQuarantined(foreign.Location.Shard) {
 			return errkind.Unavailable.Errorf("shard %s differs from an extent, and cannot be corrected while it is quarantined", foreign.Location.Shard)
 		}
@@ -134,17 +144,19 @@ func (verifier *Verifier) punchForeignBlocks(ctx context.Context, volume *volume
 	return nil
 }
 
-// verifyRowMembers calls punchForeignBlocks for each member of the row at firstBlock for which isSelected holds. It ignores
-// members that cannot be decoded.
+// verifyRowMembers calls punchForeignBlocks for each member of the row at firstBlock for which isSelected holds. It
+// ignores members that cannot be decoded.
 func (verifier *Verifier) verifyRowMembers(
-	ctx context.Context, volume *volumemeta.Volume, firstBlock int64, isSelected func(shard.Extent) bool, findings planner.Findings,
+	ctx context.Context, volume *volumemeta.Volume, firstBlock int64, isSelected func(shard.Extent) bool,
+	findings planner.Findings,
 ) error {
 	members, err := ListRowMembers(ctx, verifier.Leader, volume.ID, firstBlock)
 	for _, member := range members {
 		if !isSelected(member.Extent) {
 			continue
 		}
-		if err := verifier.punchForeignBlocks(ctx, volume, member.Extent, findings); err != nil && errkind.GetKind(err) != errkind.Corrupt {
+		if err := verifier.punchForeignBlocks(ctx, volume, member.Extent, findings); err != nil &&
+			errkind.GetKind(err) != errkind.Corrupt {
 			return err
 		}
 	}
@@ -152,13 +164,16 @@ func (verifier *Verifier) verifyRowMembers(
 }
 
 // VerifyDataShards returns the data shards that differ from the extents in ranges, which violate a parity equation.
-func (verifier *Verifier) VerifyDataShards(ctx context.Context, volume *volumemeta.Volume, ranges shard.Ranges) (planner.Findings, error) {
+func (verifier *Verifier) VerifyDataShards(
+	ctx context.Context, volume *volumemeta.Volume, ranges shard.Ranges,
+) (planner.Findings, error) {
 	firstBlocks, err := tablet.View(ctx, verifier.Leader, func(reader tablet.Reader) ([]int64, error) {
 		return volumemeta.ListOverlappingRows(reader, volume.ID, ranges)
 	})
 	findings := planner.Findings{}
 	for _, block := range firstBlocks {
-		if err := verifier.verifyRowMembers(ctx, volume, block, func(shard.Extent) bool { return true }, findings); err != nil {
+		if err := verifier.verifyRowMembers(ctx, volume, block, func(shard.Extent) bool { return true },
+			findings); err != nil {
 			return nil, err
 		}
 	}

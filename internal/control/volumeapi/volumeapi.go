@@ -12,7 +12,8 @@ import (
 // ReportDamage tells a volume's controller that a shard failed a read, so that it is rebuilt.
 const ReportDamage tablet.Method[DamageReport, metadata.Empty] = "controller.ReportDamage"
 
-// DamageReport names a shard of the extent's volume that failed its checksums within the extent, or differs from its digest.
+// DamageReport names a shard of the extent's volume that failed its checksums within the extent, or differs from its
+// digest.
 type DamageReport struct {
 	Extent      shard.Extent
 	ShardNumber uint32
@@ -26,7 +27,8 @@ type ReservationRequest struct {
 	BlockCount int64
 	Avoided    []topology.NodeID
 	Kind       volumemeta.VolumeKind
-	// UsedBlockCount is the number of blocks of Kind in the tablet that the gateway has given to rows since its last request.
+	// UsedBlockCount is the number of blocks of Kind in the tablet that the gateway has given to rows since its last
+	// request.
 	UsedBlockCount int64
 }
 

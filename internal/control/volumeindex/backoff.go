@@ -32,7 +32,8 @@ func (delayed backoff) hasEnded(clusterMap *cluster.Map, class qos.Class) bool {
 	return delayed.mapVersion != clusterMap.Version || time.Now().After(delayed.until)
 }
 
-// BackoffTable holds the volumes whose next step is postponed. It is safe for concurrent use, and its zero value is empty.
+// BackoffTable holds the volumes whose next step is postponed. It is safe for concurrent use, and its zero value is
+// empty.
 type BackoffTable struct {
 	mutex   sync.Mutex
 	volumes map[shard.VolumeID]backoff

@@ -74,7 +74,8 @@ type View struct {
 // Entry is the cached state of one volume.
 type Entry struct {
 	State volumemeta.VolumeState
-	// HasTriedRepair means that a worker has tested the assumption of planner.Classify since a node of the volume changed.
+	// HasTriedRepair means that a worker has tested the assumption of planner.Classify since a node of the volume
+	// changed.
 	HasTriedRepair bool
 	// layout is nil if state or one of its nodes has changed since the last decision.
 	layout    *layoutSummary
@@ -102,8 +103,9 @@ func New(
 	term context.Context, leader *tablet.Leader, client *mapclient.Client, controlBudget *budget.ControlBudget,
 ) *Index {
 	return &Index{
-		leader: leader, cluster: client, limiter: bulkLimiter{term, controlBudget}, passRequests: make(chan struct{}, 1),
-		view: NewView(term, controlBudget), changed: map[shard.VolumeID]bool{},
+		leader: leader, cluster: client, limiter: bulkLimiter{term, controlBudget},
+		passRequests: make(chan struct{}, 1),
+		view:         NewView(term, controlBudget), changed: map[shard.VolumeID]bool{},
 	}
 }
 
@@ -265,7 +267,9 @@ func listChangedNodes(previous, current *cluster.Map) map[topology.NodeID]bool {
 		return changed
 	}
 	for id, node := range current.Nodes {
-		if old := previous.Nodes[id]; old.State != node.State || old.Epoch != node.Epoch || old.Rack != node.Rack || old.Cohort != node.Cohort || old.Intent != node.Intent ||
+		old := previous.Nodes[id]
+		if old.State != node.State || old.Epoch != node.Epoch || old.Rack != node.Rack || old.Cohort != node.Cohort ||
+			old.Intent != node.Intent ||
 			old.GetHost() != node.GetHost() {
 			changed[id] = true
 		}
@@ -273,20 +277,23 @@ func listChangedNodes(previous, current *cluster.Map) map[topology.NodeID]bool {
 	return changed
 }
 
-// newConfigFilter returns whether the change from previous to the configuration of current can affect an entry. A wave, a pause,
-// the window or a collection cannot affect a sealed volume that awaits nothing, unless the policy of one of its cohorts changes.
+// newConfigFilter returns whether the change from previous to the configuration of current can affect an entry. A wave,
+// a pause, the window or a collection cannot affect a sealed volume that awaits nothing, unless the policy of one of
+// its cohorts changes.
 func newConfigFilter(previous cluster.Config, current *cluster.Map) func(*Entry) bool {
 	remainder := previous
 	remainder.Wave, remainder.Policies, remainder.Pause = current.Wave, current.Policies, current.Pause
 	remainder.CollectionEpoch, remainder.PackingEpoch = current.CollectionEpoch, current.PackingEpoch
 	remainder.CollectionRequestedAt, remainder.IsWindowClosed = current.CollectionRequestedAt, current.IsWindowClosed
-	if isEqual := reflect.DeepEqual(previous, current.Config); isEqual || !reflect.DeepEqual(remainder, current.Config) {
+	isEqual := reflect.DeepEqual(previous, current.Config)
+	if isEqual || !reflect.DeepEqual(remainder, current.Config) {
 		return func(*Entry) bool { return !isEqual }
 	}
 	changedCohorts := map[string]bool{}
 	// Every cohort that a wave has selected has a policy.
 	for cohort := range current.Policies {
-		if previous.GetPolicy(cohort) != current.GetPolicy(cohort) || previous.Wave.Targets[cohort] != current.Wave.Targets[cohort] {
+		if previous.GetPolicy(cohort) != current.GetPolicy(cohort) ||
+			previous.Wave.Targets[cohort] != current.Wave.Targets[cohort] {
 			changedCohorts[cohort] = true
 		}
 	}
@@ -303,7 +310,8 @@ func (view *View) UpdateDecisions(environment planner.Environment, failures map[
 	view.Environment = environment
 	changedNodes := listChangedNodes(previous.Map, environment.Map)
 	isAffectedByConfig := newConfigFilter(previous.Map.Config, environment.Map)
-	hasCapacityChanged := !previous.Map.HasSameNodes(environment.Map) || !maps.Equal(previous.WriteFailures, environment.WriteFailures)
+	hasCapacityChanged := !previous.Map.HasSameNodes(environment.Map) ||
+		!maps.Equal(previous.WriteFailures, environment.WriteFailures)
 	hasFitChanged := !previous.Map.HasSameFittedProfiles(environment.Map)
 	maxAge := min(maxDecisionAge, environment.Map.Settings.ScrubInterval/100)
 	isOnChangedNode := func(entry volumemeta.Shard) bool { return changedNodes[entry.Node] }
@@ -320,14 +328,18 @@ func (view *View) UpdateDecisions(environment planner.Environment, failures map[
 		if len(changedNodes) > 0 && entry.State.ContainsShard(isOnChangedNode) {
 			entry.HasTriedRepair, entry.layout = false, nil
 		}
-		if entry.layout == nil || hasFitChanged || isAffectedByConfig(entry) || environment.Now.Sub(entry.decidedAt) > maxAge ||
+		if entry.layout == nil || hasFitChanged || isAffectedByConfig(entry) ||
+			environment.Now.Sub(entry.decidedAt) > maxAge ||
 			hasCapacityChanged && entry.Step.Err != nil ||
-			!entry.layout.isRackTolerant && (len(changedNodes) > 0 || hasCapacityChanged && mayRelocate(entry.State.Profile)) {
+			!entry.layout.isRackTolerant && (len(changedNodes) > 0 ||
+				hasCapacityChanged && mayRelocate(entry.State.Profile)) {
 			entry.updateReclaimedEpoch(view.scheduledEpoch)
 			staleEntries = append(staleEntries, entry)
 		}
 	}
-	view.limiter.runBulkVisit(staleEntries, func(entry *Entry) { entry.decideStep(environment, failures[entry.State.ID]) })
+	view.limiter.runBulkVisit(staleEntries, func(entry *Entry) {
+		entry.decideStep(environment, failures[entry.State.ID])
+	})
 }
 
 // decideStep makes failure, if not nil, the error of a step that is not a Wait.
@@ -343,7 +355,8 @@ func (entry *Entry) decideStep(environment planner.Environment, failure *StepFai
 	}
 	// A conversion whose lease is refused aborts, and so holds back as little as one that cannot begin.
 	isRefused := step.Class == qos.ClassConversion && failure != nil && errors.Is(failure.Cause, errkind.NoSpace)
-	mayConvert := step.IsBlocked && entry.State.IsSealed && environment.Map.GetTargetProfile(&entry.State.Volume) != entry.State.Profile
+	mayConvert := step.IsBlocked && entry.State.IsSealed &&
+		environment.Map.GetTargetProfile(&entry.State.Volume) != entry.State.Profile
 	if mayConvert && (isRefused || step.Action == planner.Wait && entry.State.Operation == nil) {
 		step.WithoutConversion = planner.DecideWithoutConversion(entry.State, environment)
 	}
@@ -351,7 +364,9 @@ func (entry *Entry) decideStep(environment planner.Environment, failure *StepFai
 	if entry.layout == nil {
 		entry.layout = summarizeLayout(environment.Map, entry.State)
 	}
-	entry.decidedAt, entry.Step, entry.summary = environment.Now, step, summarizeVolume(environment.Map, entry.State, entry.layout, step)
+	entry.decidedAt = environment.Now
+	entry.Step = step
+	entry.summary = summarizeVolume(environment.Map, entry.State, entry.layout, step)
 }
 
 // UseView refreshes the index from one linearizable snapshot, in which read also runs if it is not nil, and then
@@ -386,7 +401,9 @@ func (index *Index) pollView(read func(tablet.Reader) error, use func(*View)) er
 }
 
 // VisitVolumes calls visit for each volume, under a map of at least mapVersion. visit may keep a copy of the entry.
-func (index *Index) VisitVolumes(ctx context.Context, mapVersion uint64, visit func(*Entry, planner.Environment)) error {
+func (index *Index) VisitVolumes(
+	ctx context.Context, mapVersion uint64, visit func(*Entry, planner.Environment),
+) error {
 	if _, err := index.cluster.SyncMapToVersion(ctx, mapVersion); err != nil {
 		return err
 	}

@@ -29,7 +29,8 @@ func changeConfig(t *testing.T, clusterMap *cluster.Map, random *rand.Rand) {
 		err = reconfig.SetWaveState(clusterMap, cluster.WaveState(random.IntN(int(cluster.WaveCancelled)+1)))
 	default:
 		profile := erasure.Profile{DataCount: 6 * (1 + random.IntN(2)), ParityCount: 3}
-		clusterMap.Config, err = reconfig.PlanWave(clusterMap, cluster.WaveRequest{Profile: profile, Cohorts: []string{fmt.Sprint(random.IntN(controltest.CohortCount))}}, time.Time{})
+		clusterMap.Config, err = reconfig.PlanWave(clusterMap, cluster.WaveRequest{Profile: profile,
+			Cohorts: []string{fmt.Sprint(random.IntN(controltest.CohortCount))}}, time.Time{})
 	}
 	require.NoError(t, err)
 }
@@ -87,7 +88,8 @@ func BenchmarkTablet(b *testing.B) {
 	b.Run("plan a split of all", func(b *testing.B) {
 		splitting := healthy
 		splitting.Map = new(*healthy.Map)
-		splitting.Map.Config, _ = reconfig.PlanWave(healthy.Map, cluster.WaveRequest{Profile: erasure.Profile{DataCount: 6, ParityCount: 3}}, time.Now())
+		splitting.Map.Config, _ = reconfig.PlanWave(healthy.Map,
+			cluster.WaveRequest{Profile: erasure.Profile{DataCount: 6, ParityCount: 3}}, time.Now())
 		for b.Loop() {
 			for _, entry := range index.Entries {
 				new(*entry).decideStep(splitting, nil)

@@ -68,13 +68,15 @@ func (publisher *summaryPublisher) waitForCurrentSummary(
 	})
 }
 
-// GetSummary never blocks. isOutdated is TabletReport.IsOutdated under clusterMap. The caller must not change the summary's maps or slices.
+// GetSummary never blocks. isOutdated is TabletReport.IsOutdated under clusterMap. The caller must not change the
+// summary's maps or slices.
 func (publisher *summaryPublisher) getSummary(clusterMap *cluster.Map) (summary reporting.Summary, isOutdated bool) {
 	published := publisher.latest.Load()
 	if published == nil {
 		return reporting.NewSummary(), true
 	}
-	hasChangedNodes := published.clusterMap.Version < clusterMap.Version && len(listChangedNodes(published.clusterMap, clusterMap)) > 0
+	hasChangedNodes := published.clusterMap.Version < clusterMap.Version &&
+		len(listChangedNodes(published.clusterMap, clusterMap)) > 0
 	hasNewDamage := published.damageCount != publisher.damageCount.Load()
 	return published.summary, hasChangedNodes || hasNewDamage || time.Since(published.publishedAt) > maxSummaryAge
 }

@@ -11,11 +11,12 @@ import (
 )
 
 const (
-	// After its backoff, a failed action yields to the volume's other steps for as long as it has run, within these bounds.
+	// After its backoff, a failed action yields to the volume's other steps for as long as it has run, within these
+	// bounds.
 	minYieldDuration = time.Second
 	maxYieldDuration = time.Minute
-	// PersistentFailureDuration is how long steps fail before their volume counts as blocked. It exceeds the time in which
-	// a failed node or disk is marked down.
+	// PersistentFailureDuration is how long steps fail before their volume counts as blocked. It exceeds the time in
+	// which a failed node or disk is marked down.
 	PersistentFailureDuration = 30 * time.Second
 )
 
@@ -50,13 +51,19 @@ func countRequests(clusterMap *cluster.Map) uint64 {
 }
 
 // addFailure accepts a nil receiver.
-func (failure *StepFailure) addFailure(step planner.Step, cause error, yieldsUntil time.Time, clusterMap *cluster.Map) *StepFailure {
-	next := &StepFailure{Cause: cause, yieldsUntil: yieldsUntil, Since: time.Now(), requestCount: countRequests(clusterMap)}
+func (failure *StepFailure) addFailure(
+	step planner.Step, cause error, yieldsUntil time.Time, clusterMap *cluster.Map,
+) *StepFailure {
+	next := &StepFailure{
+		Cause: cause, yieldsUntil: yieldsUntil, Since: time.Now(), requestCount: countRequests(clusterMap),
+	}
 	if failure != nil {
 		if isStorageError(failure.Cause) && isStorageError(cause) {
 			next.Since, next.IsPersistent = failure.Since, time.Since(failure.Since) >= PersistentFailureDuration
 		}
-		next.actions = slices.DeleteFunc(slices.Clone(failure.actions), func(action planner.Action) bool { return action == step.Action })
+		next.actions = slices.DeleteFunc(slices.Clone(failure.actions), func(action planner.Action) bool {
+			return action == step.Action
+		})
 	}
 	// If the tablet cannot swap a record, no other step can finish either.
 	if step.Next == nil {
@@ -80,5 +87,6 @@ func (failure *StepFailure) blocksAction(action planner.Action, clusterMap *clus
 	return action == planner.Build && errkind.GetKind(failure.Cause) == errkind.Corrupt ||
 		// The map may list slightly more free space than the node has.
 		(action == planner.Begin || action == planner.Build) && errors.Is(failure.Cause, errkind.NoSpace) ||
-		failure.IsPersistent && failure.requestCount == countRequests(clusterMap) && slices.Contains(failure.actions, action)
+		failure.IsPersistent && failure.requestCount == countRequests(clusterMap) &&
+			slices.Contains(failure.actions, action)
 }

@@ -102,9 +102,14 @@ type volumeSummary struct {
 	waveCohorts []string
 }
 
-func summarizeVolume(clusterMap *cluster.Map, state volumemeta.VolumeState, layout *layoutSummary, step planner.Step) volumeSummary {
+func summarizeVolume(
+	clusterMap *cluster.Map, state volumemeta.VolumeState, layout *layoutSummary, step planner.Step,
+) volumeSummary {
 	required := clusterMap.GetPolicyProfile(state.ListSlotNodes())
-	summary := volumeSummary{isOffPolicy: required != state.Profile, isOverridden: required != clusterMap.GetPolicy(layout.primaryCohort).Profile}
+	summary := volumeSummary{
+		isOffPolicy:  required != state.Profile,
+		isOverridden: required != clusterMap.GetPolicy(layout.primaryCohort).Profile,
+	}
 	summary.addBacklogs(clusterMap, state, step)
 	summary.addWaveProgress(clusterMap, state, step)
 	return summary
@@ -113,16 +118,19 @@ func summarizeVolume(clusterMap *cluster.Map, state volumemeta.VolumeState, layo
 func (summary *volumeSummary) addBacklogs(clusterMap *cluster.Map, state volumemeta.VolumeState, step planner.Step) {
 	isUnhealthy := func(entry volumemeta.Shard) bool { return !clusterMap.IsShardHealthy(entry) }
 	// An audit of healthy shards only frees blocks. One follows every seal, so a cluster under writes always has some.
-	isDegraded := slices.ContainsFunc(state.Shards, isUnhealthy) || step.Action == planner.Audit && slices.ContainsFunc(step.Shards, isUnhealthy)
+	isDegraded := slices.ContainsFunc(state.Shards, isUnhealthy) ||
+		step.Action == planner.Audit && slices.ContainsFunc(step.Shards, isUnhealthy)
 	isRepairing := step.Class == qos.ClassRepair && !step.IsMove || state.Operation.IsRepair()
 	// A conversion that retires its old parity is at full redundancy.
-	if isDegraded || isRepairing || step.Action == planner.Retire && state.RetiringProfile == nil || planner.AwaitsRepairStep(state, clusterMap) {
+	if isDegraded || isRepairing || step.Action == planner.Retire && state.RetiringProfile == nil ||
+		planner.AwaitsRepairStep(state, clusterMap) {
 		summary.repair.AddVolume(state.ID, step.OmitBlockedConversion())
 	}
 	if state.Verified.Epoch < clusterMap.ScrubEpoch || state.Verified.IsPartial {
 		summary.scrub.AddVolume(state.ID, step.OmitBlockedConversion())
 	}
-	isReclaiming := slices.Contains([]planner.Action{planner.Audit, planner.Retire, planner.RetireLeaving, planner.Delete}, step.Action)
+	isReclaiming := slices.Contains([]planner.Action{planner.Audit, planner.Retire, planner.RetireLeaving,
+		planner.Delete}, step.Action)
 	awaitsSeal := state.CreationCollectionEpoch < clusterMap.CollectionEpoch && step.Action == planner.Seal
 	if isReclaiming || state.HasFreedRows || awaitsSeal || planner.NeedsTrim(state, clusterMap) {
 		// Any other blocked step yields to those of the collection.
@@ -131,7 +139,9 @@ func (summary *volumeSummary) addBacklogs(clusterMap *cluster.Map, state volumem
 	}
 }
 
-func (summary *volumeSummary) addWaveProgress(clusterMap *cluster.Map, state volumemeta.VolumeState, step planner.Step) {
+func (summary *volumeSummary) addWaveProgress(
+	clusterMap *cluster.Map, state volumemeta.VolumeState, step planner.Step,
+) {
 	requested, isSelected := clusterMap.GetWaveProfile(&state.Volume)
 	isConverting := state.Operation != nil && state.Operation.Profile != requested || state.Suspended != nil
 	if !isSelected || state.Profile == requested && state.RetiringProfile == nil && !isConverting {
@@ -149,11 +159,13 @@ func (summary *volumeSummary) addWaveProgress(clusterMap *cluster.Map, state vol
 	}
 	summary.conversion.AddVolume(state.ID, step)
 	for _, entry := range state.Shards {
-		if cohort := clusterMap.Nodes[entry.Node].Cohort; clusterMap.Wave.HasActiveCohort(cohort) && !slices.Contains(summary.waveCohorts, cohort) {
+		cohort := clusterMap.Nodes[entry.Node].Cohort
+		if clusterMap.Wave.HasActiveCohort(cohort) && !slices.Contains(summary.waveCohorts, cohort) {
 			summary.waveCohorts = append(summary.waveCohorts, cohort)
 		}
 	}
-	if state.CreationWave == clusterMap.Wave.ID && state.Kind != volumemeta.PackedVolume && !clusterMap.IsBelowPolicy(&state.Volume) {
+	if state.CreationWave == clusterMap.Wave.ID && state.Kind != volumemeta.PackedVolume &&
+		!clusterMap.IsBelowPolicy(&state.Volume) {
 		summary.createdInWaveAt = state.CreatedAt
 	}
 }
@@ -215,7 +227,8 @@ func (entry *Entry) addToSummary(summary *reporting.Summary) {
 	}
 }
 
-// exposure is what the nodes that are down now mean for a volume. Unlike its fault tolerance, it trusts the shards that await an audit.
+// exposure is what the nodes that are down now mean for a volume. Unlike its fault tolerance, it trusts the shards that
+// await an audit.
 type exposure struct {
 	// isUnreachable means that the nodes that are up cannot decode the widest rows.
 	isUnreachable bool
@@ -233,12 +246,14 @@ func getExposure(clusterMap *cluster.Map, state *volumemeta.VolumeState, layout 
 		if clusterMap.Nodes[entry.Node].GetShardState() != cluster.NodeUp || entry.Damage == volumemeta.Inconsistent {
 			continue
 		}
-		if reachable = append(reachable, erasure.Shard{Role: entry.Role, Node: uint64(entry.Node)}); entry.Damage == volumemeta.Intact {
+		if reachable = append(reachable, erasure.Shard{Role: entry.Role,
+			Node: uint64(entry.Node)}); entry.Damage == volumemeta.Intact {
 			intact = append(intact, entry)
 		}
 	}
 	return exposure{
-		isUnreachable:    layout.faultTolerance < 0 && erasure.GetFaultTolerance(reachable, max(1, state.Usage.GetMaxUsedSlots())) < 0,
+		isUnreachable: layout.faultTolerance < 0 &&
+			erasure.GetFaultTolerance(reachable, max(1, state.Usage.GetMaxUsedSlots())) < 0,
 		isRackVulnerable: !planner.CanDecodeWithoutAnyRack(clusterMap, state, intact),
 	}
 }

@@ -90,21 +90,28 @@ func TestBlockedConversionBlocksNoOtherBacklog(t *testing.T) {
 		draining.Intent.IsDraining, draining.State = true, cluster.NodeDown
 		var failure *StepFailure
 		if isLeaseRefused {
-			failure = failure.addFailure(planner.Step{Action: planner.Build}, errkind.NoSpace, time.Time{}, environment.Map)
+			failure = failure.addFailure(planner.Step{Action: planner.Build}, errkind.NoSpace, time.Time{},
+				environment.Map)
 		} else {
 			parity.FreeBytes, parity.RepairFreeBytes = 0, 0
 		}
 		// The drain has no target for the moment.
-		spares := environment.Map.ListNodes(func(node cluster.Node) bool { return !slices.Contains(state.ListSlotNodes(), node.ID) })
+		spares := environment.Map.ListNodes(func(node cluster.Node) bool {
+			return !slices.Contains(state.ListSlotNodes(), node.ID)
+		})
 		for index := range spares {
 			spares[index].State = cluster.NodeDown
 		}
-		environment.Map = environment.Map.ApplyDelta(cluster.Delta{Version: environment.Map.Version + 1, Nodes: append(spares, draining, parity)})
+		environment.Map = environment.Map.ApplyDelta(cluster.Delta{
+			Version: environment.Map.Version + 1, Nodes: append(spares, draining, parity),
+		})
 		entry, report := &Entry{State: state}, reporting.UsageReport{Nodes: map[topology.NodeID]reporting.NodeUsage{}}
 		entry.decideStep(environment, failure)
 		report.AddVolume(environment.Map, &entry.State, entry.Step)
 		require.Equal(t, 1, entry.summary.conversion.BlockedCount)
-		for name, backlog := range map[string]reporting.Backlog{"drain": report.Drain, "repair": entry.summary.repair, "scrub": entry.summary.scrub} {
+		for name, backlog := range map[string]reporting.Backlog{
+			"drain": report.Drain, "repair": entry.summary.repair, "scrub": entry.summary.scrub,
+		} {
 			require.Equal(t, 1, backlog.VolumeCount, name)
 			require.Empty(t, backlog.Blocked, name)
 		}
@@ -114,7 +121,10 @@ func TestBlockedConversionBlocksNoOtherBacklog(t *testing.T) {
 func TestCollectionBacklogOmitsDestinationOfLaterRequest(t *testing.T) {
 	index := newTestIndex(controltest.RackCount*controltest.CohortCount, 1)
 	state, environment := index.Entries[0].State, index.Environment
-	state.Kind, state.IsSealed, state.CreationCollectionEpoch, environment.Map.CollectionEpoch = volumemeta.PackedVolume, false, 2, 3
+	state.Kind = volumemeta.PackedVolume
+	state.IsSealed = false
+	state.CreationCollectionEpoch = 2
+	environment.Map.CollectionEpoch = 3
 	for movingEpoch, expectedCount := range map[uint64]int{0: 1, 2: 0, 3: 1} {
 		environment.MovingEpoch = movingEpoch
 		var summary volumeSummary
@@ -180,7 +190,8 @@ func TestWaveAwaitsCopyThatKeptTheWiderProfile(t *testing.T) {
 		index := newTestIndex(4*controltest.RackCount*controltest.CohortCount, 1)
 		state, clusterMap := index.Entries[0].State, *index.Environment.Map
 		var err error
-		clusterMap.Config, err = reconfig.PlanWave(&clusterMap, cluster.WaveRequest{Profile: target}, index.Environment.Now)
+		clusterMap.Config, err = reconfig.PlanWave(&clusterMap, cluster.WaveRequest{Profile: target},
+			index.Environment.Now)
 		require.NoError(t, err)
 		state.Profile, state.CreationWave, state.CreatedAt = profile, clusterMap.Wave.ID, index.Environment.Now
 		var summary volumeSummary

@@ -18,7 +18,8 @@ const (
 	inFlightDuration = 540 * time.Millisecond
 	minBatchBlocks   = 112
 	// Under a low cap, a conversion has batches down to minLowCapBatchBlocks, because a pause, a punch and a scrub wait
-	// for them. Smaller ones would spend the bound's 5% on headers and checksum pages; see journal/bugs/k41-slow-pause.md.
+	// for them. Smaller ones would spend the bound's 5% on headers and checksum pages; see
+	// journal/bugs/k41-slow-pause.md.
 	minLowCapBatchBlocks = 28
 	// A conversion divides those bytes into up to conversionBatchCount batches, because with fewer its link is idle
 	// more often.
@@ -27,7 +28,9 @@ const (
 
 // SizeOperationBatches sizes the batches for the link of the operation's first target. A move may have that link to
 // itself, whereas a wave or a repair occupies the other nodes of the link too.
-func SizeOperationBatches(clusterMap *cluster.Map, operation *volumemeta.Operation) (batchBlocks int64, batchCount int) {
+func SizeOperationBatches(
+	clusterMap *cluster.Map, operation *volumemeta.Operation,
+) (batchBlocks int64, batchCount int) {
 	target, linkNodeCount := clusterMap.Nodes[operation.Pending[0].Node], 1
 	if !operation.IsMove() {
 		linkNodeCount = clusterMap.CountLinkNodes(target)

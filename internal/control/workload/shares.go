@@ -17,17 +17,17 @@ import (
 	"restripe/internal/tablet"
 )
 
-// Tablets are unequal, so the cluster's workers and free space are divided in proportion to their backlogs. Only a tablet
-// whose backlog exceeds its equal share of the workers reports it to the root. Every tablet keeps at least that share,
-// so all together take at most twice the whole. See journal/unequal-tablets.md.
+// Tablets are unequal, so the cluster's workers and free space are divided in proportion to their backlogs. Only a
+// tablet whose backlog exceeds its equal share of the workers reports it to the root. Every tablet keeps at least that
+// share, so all together take at most twice the whole. See journal/unequal-tablets.md.
 
 // ExchangeBacklogs records the backlogs of one tablet on the root, and returns the sums of all tablets, or zeros
 // while those are unknown.
 const ExchangeBacklogs tablet.Method[backlogReport, Backlogs] = "controller.ExchangeBacklogs"
 
 const (
-	// The interval between the reports of a tablet doubles from minReportInterval, which lets the others report a backlog
-	// that has the same cause.
+	// The interval between the reports of a tablet doubles from minReportInterval, which lets the others report a
+	// backlog that has the same cause.
 	minReportInterval = 100 * time.Millisecond
 	maxReportInterval = 2 * time.Second
 	reportLifetime    = 3 * maxReportInterval

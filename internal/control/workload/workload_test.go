@@ -17,7 +17,9 @@ import (
 
 // The bytes in flight bound a builder's memory, and what its failure wastes.
 func TestConversionHasMoreBatchesThanRepairAndNoMoreBytesInFlight(t *testing.T) {
-	for capRate, expectedCount := range map[float64]int64{1e3: 3, 1.25e6: 3, 2.5e6: 3, 4e6: 4, 5.3e6: 6, 12.5e6: 6, 30e6: 4, 125e6: 3} {
+	for capRate, expectedCount := range map[float64]int64{
+		1e3: 3, 1.25e6: 3, 2.5e6: 3, 4e6: 4, 5.3e6: 6, 12.5e6: 6, 30e6: 4, 125e6: 3,
+	} {
 		repairBlocks, repairCount := SizeBatches(qos.ClassRepair, capRate, 1)
 		require.Equal(t, build.DefaultBatchCount, repairCount, "cap %v", capRate)
 		batchBlocks, batchCount := SizeBatches(qos.ClassConversion, capRate, 1)
@@ -51,7 +53,9 @@ func TestNodesOfOneLinkDivideItsBatches(t *testing.T) {
 func TestWorkersFollowTheBacklogs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const kind = Kind(qos.ClassConversion)
-		clusterMap, root, callCount := controltest.NewRackMap(12, 20, 20, 20, 20, 20), NewBacklogTable(), make(chan struct{}, 1000)
+		clusterMap := controltest.NewRackMap(12, 20, 20, 20, 20, 20)
+		root := NewBacklogTable()
+		callCount := make(chan struct{}, 1000)
 		clusterMap.Settings.TabletCount = 50
 		tablets := make([]Shares, 3)
 		for index := range tablets {
