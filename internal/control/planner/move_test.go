@@ -309,7 +309,7 @@ func TestDrainFinishesBesideADeadNodeOfAnotherRack(t *testing.T) {
 		step := m.runUntil(planner.Wait)
 		require.NotContains(t, m.record.ListSlotNodes(), drained.ID)
 		if m.record.ContainsShard(func(entry volumemeta.Shard) bool { return entry.Node == drained.ID }) {
-			return fmt.Errorf("the draining node %s keeps a retiring shard: %v", drained.Name, step.Err)
+			return fmt.Errorf("the draining node %s keeps a retiring shard: %w", drained.Name, step.Err)
 		}
 		return nil
 	}
