@@ -28,8 +28,8 @@ type AuditEvent struct {
 }
 
 // ListAuditEvents returns the events that match query and exist at its start.
-func (client *Client) ListAuditEvents(ctx context.Context, query audit.Query) (*AuditReport, error) {
-	page, err := callRoot(ctx, client, audit.ListEvents, query)
+func (client *certClient) ListAuditEvents(ctx context.Context, query audit.Query) (*AuditReport, error) {
+	page, err := callRoot(ctx, client.Conn, audit.ListEvents, query)
 	report := &AuditReport{Events: []AuditEvent{}}
 	for lastSequence := page.EventCount; err == nil; {
 		report.DeletedCount = page.DeletedCount
@@ -42,7 +42,7 @@ func (client *Client) ListAuditEvents(ctx context.Context, query audit.Query) (*
 		if len(page.Events) == 0 || query.After >= lastSequence {
 			return report, nil
 		}
-		page, err = callRoot(ctx, client, audit.ListEvents, query)
+		page, err = callRoot(ctx, client.Conn, audit.ListEvents, query)
 	}
 	return nil, err
 }

@@ -12,12 +12,12 @@ import (
 )
 
 // BackUpMetadata writes a backup into a new directory.
-func (client *Client) BackUpMetadata(ctx context.Context, directory string) (*backup.Manifest, error) {
+func (client *recoveryClient) BackUpMetadata(ctx context.Context, directory string) (*backup.Manifest, error) {
 	return backup.Create(ctx, client.cluster, client.clusterID, directory)
 }
 
 // RestoreMetadata restores the backup in directory onto the seeds, and returns once every tablet serves.
-func (client *Client) RestoreMetadata(
+func (client *recoveryClient) RestoreMetadata(
 	ctx context.Context, directory string, risks backup.RestoreRisks,
 ) (*backup.RestoreReport, error) {
 	opened, err := backup.Open(directory)
@@ -38,7 +38,7 @@ func (client *Client) RestoreMetadata(
 }
 
 // requireNoEarlierCluster keeps a new cluster from issuing the identifiers of one that has lost all of its seeds' disks.
-func (client *Client) requireNoEarlierCluster(ctx context.Context) error {
+func (client *configClient) requireNoEarlierCluster(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout*time.Duration(len(client.seeds)))
 	defer cancel()
 	for _, address := range client.seeds {

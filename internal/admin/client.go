@@ -32,18 +32,18 @@ const (
 	outageTimeout = 2 * time.Minute
 )
 
-// Client administers one cluster.
+// Client administers one cluster. It has the methods of its components.
 type Client struct {
-	cluster         *mapclient.Client
-	seeds           []string
-	clusterID       string
-	dialer          rpc.Dialer
-	credentialsFile string
-	masterKeyPath   string
-	// collectionOutcome is the latest summary that CollectGarbage has awaited, until CheckPacking takes it.
-	collectionOutcome atomic.Pointer[reporting.Summary]
-	// hasCollectedInQuarantine is set if a map of the latest CollectGarbage had a quarantine.
-	hasCollectedInQuarantine atomic.Bool
+	*Conn
+	*certClient
+	*configClient
+	*customerClient
+	*dataClient
+	*keyClient
+	*nodeClient
+	*recoveryClient
+	*statusClient
+	*waveClient
 }
 
 // NewClient loads the credentials. It makes no call.
@@ -53,38 +53,168 @@ func NewClient(settings config.Admin) (*Client, error) {
 
 // NewClientWithDialer is NewClient for the connections of dialer.
 func NewClientWithDialer(dialer rpc.Dialer, settings config.Admin) (*Client, error) {
+	conn, err := openConn(dialer, settings)
+	if err != nil {
+		return nil, err
+	}
+	waves, data := newWaveClient(conn), newDataClient(conn)
+	return &Client{
+		Conn:           conn,
+		certClient:     newCertClient(conn),
+		configClient:   newConfigClient(conn),
+		customerClient: newCustomerClient(conn),
+		dataClient:     data,
+		keyClient:      newKeyClient(conn),
+		nodeClient:     newNodeClient(conn),
+		recoveryClient: newRecoveryClient(conn, data),
+		statusClient:   newStatusClient(conn, waves),
+		waveClient:     waves,
+	}, nil
+}
+
+// Conn is an administrator's connection to one cluster. Its fields do not change.
+type Conn struct {
+	cluster         *mapclient.Client
+	seeds           []string
+	clusterID       string
+	dialer          rpc.Dialer
+	credentialsFile string
+	masterKeyPath   string
+}
+
+// openConn loads the credentials. It makes no call.
+func openConn(dialer rpc.Dialer, settings config.Admin) (*Conn, error) {
 	credentials, err := rpc.LoadCredentials(settings.CredentialsFile)
 	if err != nil {
 		return nil, err
 	}
 	client := mapclient.New(rpc.NewClientWithDialer(dialer, credentials, &rpc.Meter{}), settings.Seeds)
-	return &Client{
+	return &Conn{
 		cluster: client, seeds: settings.Seeds, clusterID: credentials.GetClusterID(),
 		dialer: dialer, credentialsFile: settings.CredentialsFile, masterKeyPath: settings.GetMasterKeyFile(),
 	}, nil
 }
 
+// statusClient reads the state of a cluster.
+type statusClient struct {
+	*Conn
+	waves *waveClient
+}
+
+// newStatusClient returns a client that calls the cluster through conn.
+func newStatusClient(conn *Conn, waves *waveClient) *statusClient {
+	return &statusClient{Conn: conn, waves: waves}
+}
+
+// nodeClient lists, drains, stops and removes nodes.
+type nodeClient struct {
+	*Conn
+}
+
+// newNodeClient returns a client that calls the cluster through conn.
+func newNodeClient(conn *Conn) *nodeClient {
+	return &nodeClient{Conn: conn}
+}
+
+// waveClient plans and controls conversions.
+type waveClient struct {
+	*Conn
+}
+
+// newWaveClient returns a client that calls the cluster through conn.
+func newWaveClient(conn *Conn) *waveClient {
+	return &waveClient{Conn: conn}
+}
+
+// customerClient manages customers and their access keys.
+type customerClient struct {
+	*Conn
+}
+
+// newCustomerClient returns a client that calls the cluster through conn.
+func newCustomerClient(conn *Conn) *customerClient {
+	return &customerClient{Conn: conn}
+}
+
+// certClient issues, revokes and rotates certificates, and reads the audit log.
+type certClient struct {
+	*Conn
+}
+
+// newCertClient returns a client that calls the cluster through conn.
+func newCertClient(conn *Conn) *certClient {
+	return &certClient{Conn: conn}
+}
+
+// keyClient manages the master keys and the encryption keys.
+type keyClient struct {
+	*Conn
+}
+
+// newKeyClient returns a client that calls the cluster through conn.
+func newKeyClient(conn *Conn) *keyClient {
+	return &keyClient{Conn: conn}
+}
+
+// dataClient scrubs, collects and inspects stored data.
+type dataClient struct {
+	*Conn
+	// collectionOutcome is the latest summary that CollectGarbage has awaited, until CheckPacking takes it.
+	collectionOutcome atomic.Pointer[reporting.Summary]
+	// hasCollectedInQuarantine is set if a map of the latest CollectGarbage had a quarantine.
+	hasCollectedInQuarantine atomic.Bool
+}
+
+// newDataClient returns a client that calls the cluster through conn.
+func newDataClient(conn *Conn) *dataClient {
+	return &dataClient{Conn: conn}
+}
+
+// configClient initializes a cluster, and changes its settings and its format level.
+type configClient struct {
+	*Conn
+}
+
+// newConfigClient returns a client that calls the cluster through conn.
+func newConfigClient(conn *Conn) *configClient {
+	return &configClient{Conn: conn}
+}
+
+// recoveryClient backs up and restores the metadata.
+type recoveryClient struct {
+	*Conn
+	data *dataClient
+}
+
+// newRecoveryClient returns a client that calls the cluster through conn.
+func newRecoveryClient(conn *Conn, data *dataClient) *recoveryClient {
+	return &recoveryClient{Conn: conn, data: data}
+}
+
 // SetRestoreEpochPinning, if isEnabled, makes all calls fail with tablet.ErrOtherRestoreEpoch once the metadata has been
 // restored since the client's first contact. It must precede the first call.
-func (client *Client) SetRestoreEpochPinning(isEnabled bool) {
+func (client *Conn) SetRestoreEpochPinning(isEnabled bool) {
 	client.cluster.Router.SetRestoreEpochPinning(isEnabled)
 }
 
 // GetTime returns the cluster time.
-func (client *Client) GetTime(ctx context.Context) (time.Time, error) {
+func (client *Conn) GetTime(ctx context.Context) (time.Time, error) {
 	return client.cluster.SyncTime(ctx)
 }
 
 // Close closes the client's connections.
-func (client *Client) Close() { client.cluster.RPC.Close() }
+func (client *Conn) Close() { client.cluster.RPC.Close() }
 
-func callRoot[Request, Response any](ctx context.Context, client *Client, method tablet.Method[Request, Response], request Request) (Response, error) {
+// callRoot calls method on the root tablet.
+func callRoot[Request, Response any](
+	ctx context.Context, client *Conn, method tablet.Method[Request, Response], request Request,
+) (Response, error) {
 	return method.Call(ctx, client.cluster.Router, metadata.RootTablet, request)
 }
 
 // waitUntil polls check until it names nothing that is pending. It retries an unavailable cluster for
 // outageTimeout, and returns any other error at once.
-func (client *Client) waitUntil(ctx context.Context, check func() (pending string, err error)) error {
+func (client *Conn) waitUntil(ctx context.Context, check func() (pending string, err error)) error {
 	startedAt := time.Now()
 	answeredAt, lastPending := startedAt, "the cluster has not answered"
 	for {
@@ -108,7 +238,7 @@ func (client *Client) waitUntil(ctx context.Context, check func() (pending strin
 }
 
 // GetSettings returns the cluster's settings.
-func (client *Client) GetSettings(ctx context.Context) (settings metadata.Settings, err error) {
+func (client *configClient) GetSettings(ctx context.Context) (settings metadata.Settings, err error) {
 	err = client.waitUntil(ctx, func() (string, error) {
 		clusterMap, err := client.cluster.SyncMap(ctx)
 		if err == nil {
@@ -120,7 +250,7 @@ func (client *Client) GetSettings(ctx context.Context) (settings metadata.Settin
 }
 
 // UpdateSettings replaces all of the cluster's settings, like ChangeSettings.
-func (client *Client) UpdateSettings(ctx context.Context, settings metadata.Settings) error {
+func (client *configClient) UpdateSettings(ctx context.Context, settings metadata.Settings) error {
 	_, err := client.ChangeSettings(ctx, func(current *metadata.Settings) error {
 		*current = settings
 		return nil
@@ -130,7 +260,7 @@ func (client *Client) UpdateSettings(ctx context.Context, settings metadata.Sett
 
 // ChangeSettings applies change to the cluster's settings, again if another request has changed them meanwhile.
 // It returns the new settings once the nodes that are up enforce their caps.
-func (client *Client) ChangeSettings(ctx context.Context, change func(*metadata.Settings) error) (next metadata.Settings, err error) {
+func (client *configClient) ChangeSettings(ctx context.Context, change func(*metadata.Settings) error) (next metadata.Settings, err error) {
 	hasSentChange := false
 	err = client.waitUntil(ctx, func() (string, error) {
 		clusterMap, err := client.cluster.SyncMap(ctx)
@@ -142,7 +272,7 @@ func (client *Client) ChangeSettings(ctx context.Context, change func(*metadata.
 			return "", err
 		}
 		hasSentChange = true
-		_, err = callRoot(ctx, client, coordinator.UpdateSettings, coordinator.SettingsChange{Expected: clusterMap.Settings, Next: next})
+		_, err = callRoot(ctx, client.Conn, coordinator.UpdateSettings, coordinator.SettingsChange{Expected: clusterMap.Settings, Next: next})
 		if errors.Is(err, errkind.Conflict) {
 			return err.Error(), nil
 		}
@@ -152,7 +282,7 @@ func (client *Client) ChangeSettings(ctx context.Context, change func(*metadata.
 		return next, err
 	}
 	return next, client.waitUntil(ctx, func() (string, error) {
-		_, err := callRoot(ctx, client, liveness.CheckNodes, 0)
+		_, err := callRoot(ctx, client.Conn, liveness.CheckNodes, 0)
 		return "", err
 	})
 }

@@ -29,7 +29,7 @@ type RowCost struct {
 }
 
 // ValidateCohorts fails if one of names is not a cohort.
-func (client *Client) ValidateCohorts(ctx context.Context, names []string) error {
+func (client *waveClient) ValidateCohorts(ctx context.Context, names []string) error {
 	clusterMap, err := client.cluster.SyncMap(ctx)
 	if err != nil {
 		return err
@@ -38,23 +38,23 @@ func (client *Client) ValidateCohorts(ctx context.Context, names []string) error
 }
 
 // ListCohorts returns the cohorts of names, or all of them if names is empty.
-func (client *Client) ListCohorts(ctx context.Context, names []string) ([]Cohort, error) {
+func (client *waveClient) ListCohorts(ctx context.Context, names []string) ([]Cohort, error) {
 	if err := client.ValidateCohorts(ctx, names); err != nil {
 		return nil, err
 	}
-	cohorts, err := callRoot(ctx, client, advice.ListCohorts, metadata.Empty{})
+	cohorts, err := callRoot(ctx, client.Conn, advice.ListCohorts, metadata.Empty{})
 	return slices.DeleteFunc(cohorts, func(cohort Cohort) bool { return len(names) > 0 && !slices.Contains(names, cohort.Name) }), err
 }
 
 // ImportHistories stores the failure data of cohorts in one transaction.
-func (client *Client) ImportHistories(ctx context.Context, request advice.ImportRequest) error {
-	_, err := callRoot(ctx, client, advice.ImportHistories, request)
+func (client *waveClient) ImportHistories(ctx context.Context, request advice.ImportRequest) error {
+	_, err := callRoot(ctx, client.Conn, advice.ImportHistories, request)
 	return err
 }
 
 // ApplyAdvice starts one wave for all cohorts whose advice is a change. It returns nil if there is none.
 // It ends no pause: it fails for the paused cohorts among those, after it has started the others.
-func (client *Client) ApplyAdvice(ctx context.Context, cohorts []Cohort) (report *ConversionReport, err error) {
+func (client *waveClient) ApplyAdvice(ctx context.Context, cohorts []Cohort) (report *ConversionReport, err error) {
 	var requestedCohorts, pausedCohorts []string
 	for _, cohort := range cohorts {
 		if request, isChange := cohort.GetWaveRequest(); isChange && cohort.IsPaused {
@@ -75,7 +75,7 @@ func (client *Client) ApplyAdvice(ctx context.Context, cohorts []Cohort) (report
 }
 
 // PlanConversionWithBounds is PlanConversion with a RowCost for each profile that the selected cohorts would leave.
-func (client *Client) PlanConversionWithBounds(ctx context.Context, request ConversionRequest) (*ConversionReport, error) {
+func (client *waveClient) PlanConversionWithBounds(ctx context.Context, request ConversionRequest) (*ConversionReport, error) {
 	report, err := client.PlanConversion(ctx, request)
 	if err != nil {
 		return nil, err

@@ -120,11 +120,11 @@ func (report *ConversionReport) estimateProgress(retiringBytes int64) float64 {
 
 // PlanConversion returns the size and costs of a wave without starting it. Its duration is estimated from the cap and the
 // rates of the disks.
-func (client *Client) PlanConversion(ctx context.Context, request ConversionRequest) (*ConversionReport, error) {
+func (client *waveClient) PlanConversion(ctx context.Context, request ConversionRequest) (*ConversionReport, error) {
 	if _, err := client.cluster.SyncMap(ctx); err != nil {
 		return nil, err
 	}
-	preview, err := callRoot(ctx, client, wave.Preview, request)
+	preview, err := callRoot(ctx, client.Conn, wave.Preview, request)
 	if err != nil {
 		return nil, err
 	}
@@ -135,12 +135,12 @@ func (client *Client) PlanConversion(ctx context.Context, request ConversionRequ
 }
 
 // StartConversion records a wave. The tablets' leaders carry it out.
-func (client *Client) StartConversion(ctx context.Context, request ConversionRequest) (*ConversionReport, error) {
+func (client *waveClient) StartConversion(ctx context.Context, request ConversionRequest) (*ConversionReport, error) {
 	report, err := client.PlanConversion(ctx, request)
 	if err != nil {
 		return nil, err
 	}
-	wave, err := callRoot(ctx, client, wave.Start, request)
+	wave, err := callRoot(ctx, client.Conn, wave.Start, request)
 	if err != nil {
 		return nil, err
 	}
@@ -153,8 +153,8 @@ func (client *Client) StartConversion(ctx context.Context, request ConversionReq
 }
 
 // GetConversion returns the latest wave.
-func (client *Client) GetConversion(ctx context.Context) (*ConversionReport, error) {
-	progress, err := callRoot(ctx, client, wave.GetProgress, metadata.Empty{})
+func (client *waveClient) GetConversion(ctx context.Context) (*ConversionReport, error) {
+	progress, err := callRoot(ctx, client.Conn, wave.GetProgress, metadata.Empty{})
 	if err != nil {
 		return nil, err
 	}
@@ -163,7 +163,7 @@ func (client *Client) GetConversion(ctx context.Context) (*ConversionReport, err
 
 // WaitForConversion waits until the requested cohorts of started have their profile and the old parity is deleted. It
 // follows a later wave that keeps those targets. The last report is returned even with an error.
-func (client *Client) WaitForConversion(ctx context.Context, started *ConversionReport, onProgress func(*ConversionReport)) (*ConversionReport, error) {
+func (client *waveClient) WaitForConversion(ctx context.Context, started *ConversionReport, onProgress func(*ConversionReport)) (*ConversionReport, error) {
 	report := started
 	var blockage blockageTimer
 	cohorts := started.requestedCohorts
@@ -171,7 +171,7 @@ func (client *Client) WaitForConversion(ctx context.Context, started *Conversion
 		cohorts = slices.Collect(maps.Keys(started.Targets))
 	}
 	err := client.waitUntil(ctx, func() (string, error) {
-		progress, err := callRoot(ctx, client, wave.GetProgress, metadata.Empty{})
+		progress, err := callRoot(ctx, client.Conn, wave.GetProgress, metadata.Empty{})
 		if err != nil {
 			return "", err
 		}
@@ -211,8 +211,8 @@ func (client *Client) WaitForConversion(ctx context.Context, started *Conversion
 
 // setWaveState returns once every tablet's leader has adopted the state, and has no conversion step in flight in a
 // cohort that the request has stopped and that is still stopped. An empty cohorts selects all of them.
-func (client *Client) setWaveState(ctx context.Context, state cluster.WaveState, cohorts []string) error {
-	if _, err := callRoot(ctx, client, wave.SetState, wave.StateRequest{State: state, Cohorts: cohorts}); err != nil {
+func (client *waveClient) setWaveState(ctx context.Context, state cluster.WaveState, cohorts []string) error {
+	if _, err := callRoot(ctx, client.Conn, wave.SetState, wave.StateRequest{State: state, Cohorts: cohorts}); err != nil {
 		return err
 	}
 	return client.waitForSummary(ctx, func(summary reporting.Summary) (string, error) {
@@ -232,17 +232,17 @@ func (client *Client) setWaveState(ctx context.Context, state cluster.WaveState,
 
 // PauseConversion stops the conversions of cohorts, or of all cohorts if there are none, after their current batches.
 // They keep their progress. It also holds the conversions that belong to no wave, and those that become due later.
-func (client *Client) PauseConversion(ctx context.Context, cohorts ...string) error {
+func (client *waveClient) PauseConversion(ctx context.Context, cohorts ...string) error {
 	return client.setWaveState(ctx, cluster.WavePaused, cohorts)
 }
 
 // ResumeConversion ends the pause of cohorts, or of all cohorts if there are none.
-func (client *Client) ResumeConversion(ctx context.Context, cohorts ...string) error {
+func (client *waveClient) ResumeConversion(ctx context.Context, cohorts ...string) error {
 	return client.setWaveState(ctx, cluster.WaveRunning, cohorts)
 }
 
 // CancelConversion takes cohorts out of the active wave, or ends it if there are none. Converted volumes stay converted,
 // and new ones get the earlier profile.
-func (client *Client) CancelConversion(ctx context.Context, cohorts ...string) error {
+func (client *waveClient) CancelConversion(ctx context.Context, cohorts ...string) error {
 	return client.setWaveState(ctx, cluster.WaveCancelled, cohorts)
 }

@@ -43,7 +43,7 @@ type IssueReport struct {
 
 // RunWithCredentials reloads the credentials file during action. It ends action if the certificate is revoked, or if
 // this binary does not support the cluster's format level.
-func (client *Client) RunWithCredentials(ctx context.Context, action func(context.Context) error) error {
+func (client *Conn) RunWithCredentials(ctx context.Context, action func(context.Context) error) error {
 	credentials := client.cluster.RPC.GetCredentials()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -66,7 +66,7 @@ func (client *Client) RunWithCredentials(ctx context.Context, action func(contex
 }
 
 // loadIssuer takes the directory of the client's credentials file for an empty directory.
-func (client *Client) loadIssuer(directory string) (*config.Issuer, string, error) {
+func (client *certClient) loadIssuer(directory string) (*config.Issuer, string, error) {
 	directory = cmp.Or(directory, filepath.Dir(client.credentialsFile))
 	issuer, err := config.LoadIssuer(directory)
 	trusted := client.cluster.RPC.GetCredentials().Describe().Authorities
@@ -81,7 +81,7 @@ func (client *Client) loadIssuer(directory string) (*config.Issuer, string, erro
 
 // IssueAdministrator writes the credentials and the configuration of name, and registers them. Like ReissueCredentials,
 // it needs only the authority, and works with a client whose own certificate is revoked.
-func (client *Client) IssueAdministrator(
+func (client *certClient) IssueAdministrator(
 	ctx context.Context, directory, name string, role config.Role,
 ) (*IssueReport, error) {
 	if err := config.ValidateName("the administrator's name", name); err != nil {
@@ -116,7 +116,7 @@ func (client *Client) IssueAdministrator(
 }
 
 // ReissueCredentials gives the holder of the file at path a new key and certificate.
-func (client *Client) ReissueCredentials(ctx context.Context, directory, path string) (*IssueReport, error) {
+func (client *certClient) ReissueCredentials(ctx context.Context, directory, path string) (*IssueReport, error) {
 	issuer, _, err := client.loadIssuer(directory)
 	if err != nil {
 		return nil, err
@@ -147,8 +147,8 @@ func (client *Client) ReissueCredentials(ctx context.Context, directory, path st
 }
 
 // registerFile calls the root with the credentials at path, if they are those of an administrator.
-func (client *Client) registerFile(ctx context.Context, path string) (*IssueReport, error) {
-	holder, err := NewClientWithDialer(client.dialer, config.Admin{Seeds: client.seeds, CredentialsFile: path})
+func (client *certClient) registerFile(ctx context.Context, path string) (*IssueReport, error) {
+	holder, err := openConn(client.dialer, config.Admin{Seeds: client.seeds, CredentialsFile: path})
 	if err != nil {
 		return nil, err
 	}
@@ -174,8 +174,8 @@ func (client *Client) registerFile(ctx context.Context, path string) (*IssueRepo
 
 // ListCertificates returns the certificates of the registered administrators, those of nodes, and the revoked ones.
 // It leaves out the administrators of an authority that the client no longer trusts.
-func (client *Client) ListCertificates(ctx context.Context) ([]CertificateReport, error) {
-	certificates, err := callRoot(ctx, client, membership.ListCertificates, metadata.Empty{})
+func (client *certClient) ListCertificates(ctx context.Context) ([]CertificateReport, error) {
+	certificates, err := callRoot(ctx, client.Conn, membership.ListCertificates, metadata.Empty{})
 	if err != nil {
 		return nil, err
 	}
@@ -212,7 +212,7 @@ func (client *Client) ListCertificates(ctx context.Context) ([]CertificateReport
 
 // RevokeCertificates revokes the certificates whose holder's name or serial number is selector. It returns them once
 // every node that is up has closed their connections and stored the revocation.
-func (client *Client) RevokeCertificates(
+func (client *certClient) RevokeCertificates(
 	ctx context.Context, selector string, mayStopNodes bool,
 ) ([]CertificateReport, error) {
 	reports, err := client.ListCertificates(ctx)
@@ -234,13 +234,13 @@ func (client *Client) RevokeCertificates(
 		reports[index].IsRevoked = true
 		request.Serials = append(request.Serials, reports[index].Serial)
 	}
-	if _, err := callRoot(ctx, client, membership.RevokeCertificates, request); err != nil {
+	if _, err := callRoot(ctx, client.Conn, membership.RevokeCertificates, request); err != nil {
 		return nil, err
 	}
 	return reports, client.waitForRevocations(ctx)
 }
 
-func (client *Client) waitForRevocations(ctx context.Context) error {
+func (client *Conn) waitForRevocations(ctx context.Context) error {
 	return client.waitUntil(ctx, func() (string, error) {
 		pendingIDs, err := callRoot(ctx, client, protection.ListPendingNodes, metadata.Empty{})
 		if err != nil {

@@ -35,19 +35,19 @@ type CustomerReport struct {
 }
 
 // GetCustomer returns the limits of a customer.
-func (client *Client) GetCustomer(ctx context.Context, name string) (CustomerReport, error) {
-	customer, err := callRoot(ctx, client, access.GetCustomerRecord, name)
+func (client *customerClient) GetCustomer(ctx context.Context, name string) (CustomerReport, error) {
+	customer, err := callRoot(ctx, client.Conn, access.GetCustomerRecord, name)
 	return CustomerReport{name, newCustomerLimits(customer)}, err
 }
 
 // ChangeCustomer changes the limits or the suspension of a customer.
-func (client *Client) ChangeCustomer(ctx context.Context, change access.CustomerChange) (CustomerReport, error) {
-	customer, err := callRoot(ctx, client, access.ChangeCustomer, change)
+func (client *customerClient) ChangeCustomer(ctx context.Context, change access.CustomerChange) (CustomerReport, error) {
+	customer, err := callRoot(ctx, client.Conn, access.ChangeCustomer, change)
 	if err == nil && change.QuotaBytes != nil {
 		ctx, cancel := context.WithTimeout(ctx, quotaMeasurementTimeout)
 		defer cancel()
 		// If this fails, the next periodic measurement compares the quota with the usage.
-		_, _ = callRoot(ctx, client, usage.GetStorage, usage.StorageRequest{Customer: change.Name})
+		_, _ = callRoot(ctx, client.Conn, usage.GetStorage, usage.StorageRequest{Customer: change.Name})
 	}
 	return CustomerReport{change.Name, newCustomerLimits(customer)}, err
 }

@@ -65,7 +65,7 @@ func parseDamageCursor(text string) (cursor damageCursor, err error) {
 }
 
 // ListDamagedObjects lists each version that stays damaged exactly once over all pages, wherever its key moves.
-func (client *Client) ListDamagedObjects(ctx context.Context, request DamageRequest) (*DamageReport, error) {
+func (client *dataClient) ListDamagedObjects(ctx context.Context, request DamageRequest) (*DamageReport, error) {
 	start, err := parseDamageCursor(request.Cursor)
 	if err != nil {
 		return nil, err
@@ -95,7 +95,7 @@ func (client *Client) ListDamagedObjects(ctx context.Context, request DamageRequ
 
 // damageListing builds one page.
 type damageListing struct {
-	client  *Client
+	client  *dataClient
 	filter  reporting.DamageFilter
 	tablets reporting.DamagedTablets
 	limit   int
@@ -108,7 +108,7 @@ func (listing *damageListing) scanBuckets(ctx context.Context, cursor damageCurs
 	for len(listing.tablets.IDs) > 0 {
 		var err error
 		if len(buckets) == 0 {
-			buckets, err = callRoot(ctx, listing.client, bucketmeta.ListBucketRecords, cursor.Bucket)
+			buckets, err = callRoot(ctx, listing.client.Conn, bucketmeta.ListBucketRecords, cursor.Bucket)
 			if err != nil || len(buckets) == 0 {
 				return err
 			}

@@ -21,7 +21,7 @@ import (
 
 // StartDrain begins to move everything off the selected nodes, unless the other nodes cannot take it.
 // Without allowsOtherCohorts, only the nodes of each volume's own cohort count.
-func (client *Client) StartDrain(ctx context.Context, selector cluster.NodeSelector, allowsOtherCohorts bool) error {
+func (client *nodeClient) StartDrain(ctx context.Context, selector cluster.NodeSelector, allowsOtherCohorts bool) error {
 	check := func(selected selection) error {
 		plan, err := client.planDrain(ctx, selected, allowsOtherCohorts)
 		if err != nil {
@@ -34,7 +34,7 @@ func (client *Client) StartDrain(ctx context.Context, selector cluster.NodeSelec
 
 // CancelDrain returns the selected nodes to service. What has moved stays where it is. It returns the fitted profile of each
 // cohort whose policy is too wide for the failure domain.
-func (client *Client) CancelDrain(ctx context.Context, selector cluster.NodeSelector) (narrowed map[string]erasure.Profile, err error) {
+func (client *nodeClient) CancelDrain(ctx context.Context, selector cluster.NodeSelector) (narrowed map[string]erasure.Profile, err error) {
 	err = client.changeIntents(ctx, selector, intentChange{apply: func(node *cluster.Node) {
 		node.Intent.IsDraining, node.Intent.AllowsOtherCohorts = false, false
 	}})
@@ -45,7 +45,7 @@ func (client *Client) CancelDrain(ctx context.Context, selector cluster.NodeSele
 }
 
 // PlanDrain runs the checks of StartDrain, and changes nothing.
-func (client *Client) PlanDrain(ctx context.Context, selector cluster.NodeSelector, allowsOtherCohorts bool) (*DrainPlan, error) {
+func (client *nodeClient) PlanDrain(ctx context.Context, selector cluster.NodeSelector, allowsOtherCohorts bool) (*DrainPlan, error) {
 	selected, err := client.selectNodes(ctx, selector)
 	if err != nil {
 		return nil, err
@@ -53,7 +53,7 @@ func (client *Client) PlanDrain(ctx context.Context, selector cluster.NodeSelect
 	return client.planDrain(ctx, selected, allowsOtherCohorts)
 }
 
-func (client *Client) planDrain(ctx context.Context, selected selection, allowsOtherCohorts bool) (*DrainPlan, error) {
+func (client *nodeClient) planDrain(ctx context.Context, selected selection, allowsOtherCohorts bool) (*DrainPlan, error) {
 	selected, silent, err := client.probeSelection(ctx, selected)
 	if err != nil {
 		return nil, err
@@ -138,7 +138,7 @@ func listReplicaObstacles(clusterMap *cluster.Map) []string {
 }
 
 // WaitForDrain returns once the selected nodes are empty. It fails if their drain is cancelled or blocked.
-func (client *Client) WaitForDrain(ctx context.Context, selector cluster.NodeSelector, onProgress func(pending string)) error {
+func (client *nodeClient) WaitForDrain(ctx context.Context, selector cluster.NodeSelector, onProgress func(pending string)) error {
 	return client.waitUntil(ctx, func() (string, error) {
 		selected, err := client.selectNodes(ctx, selector)
 		if err != nil {

@@ -46,7 +46,7 @@ type ActivationRisks struct {
 }
 
 // syncGateways returns once each gateway that answers has the latest ring.
-func (client *Client) syncGateways(ctx context.Context) ([]GatewayMasterKeys, error) {
+func (client *keyClient) syncGateways(ctx context.Context) ([]GatewayMasterKeys, error) {
 	clusterMap, err := client.cluster.SyncMap(ctx)
 	if err != nil {
 		return nil, err
@@ -77,12 +77,12 @@ func (client *Client) syncGateways(ctx context.Context) ([]GatewayMasterKeys, er
 }
 
 // GetKeyRing returns an empty ring if the cluster has no master key.
-func (client *Client) GetKeyRing(ctx context.Context) (keyring.Ring, error) {
-	return callRoot(ctx, client, access.GetRing, metadata.Empty{})
+func (client *keyClient) GetKeyRing(ctx context.Context) (keyring.Ring, error) {
+	return callRoot(ctx, client.Conn, access.GetRing, metadata.Empty{})
 }
 
 // GetEncryptionStatus also makes the gateways fetch the latest ring.
-func (client *Client) GetEncryptionStatus(ctx context.Context) (EncryptionStatus, error) {
+func (client *keyClient) GetEncryptionStatus(ctx context.Context) (EncryptionStatus, error) {
 	ring, err := client.GetKeyRing(ctx)
 	if err != nil {
 		return EncryptionStatus{}, err
@@ -99,7 +99,7 @@ func (client *Client) GetEncryptionStatus(ctx context.Context) (EncryptionStatus
 }
 
 // changeRing stores the result of change, and seals the secrets that precede the ring.
-func (client *Client) changeRing(
+func (client *keyClient) changeRing(
 	ctx context.Context, change func(keyring.Ring) (keyring.Ring, error),
 ) (EncryptionStatus, error) {
 	ring, err := client.GetKeyRing(ctx)
@@ -110,18 +110,18 @@ func (client *Client) changeRing(
 		return EncryptionStatus{}, err
 	}
 	ring.Revision++
-	if _, err := callRoot(ctx, client, access.ReplaceRing, ring); err != nil {
+	if _, err := callRoot(ctx, client.Conn, access.ReplaceRing, ring); err != nil {
 		return EncryptionStatus{}, err
 	}
 	for sealedCount := 1; sealedCount > 0; {
-		if sealedCount, err = callRoot(ctx, client, access.SealSecrets, metadata.Empty{}); err != nil {
+		if sealedCount, err = callRoot(ctx, client.Conn, access.SealSecrets, metadata.Empty{}); err != nil {
 			return EncryptionStatus{}, fmt.Errorf("encrypt the S3 secrets: %w", err)
 		}
 	}
 	return client.GetEncryptionStatus(ctx)
 }
 
-func (client *Client) readMasterKeys() (keyring.MasterKeys, error) {
+func (client *keyClient) readMasterKeys() (keyring.MasterKeys, error) {
 	masters, err := keyring.ReadMasterKeys(client.masterKeyPath)
 	if err == nil && len(masters) == 0 {
 		err = errkind.NotFound.Errorf("master key file %s does not exist", client.masterKeyPath)
@@ -130,7 +130,7 @@ func (client *Client) readMasterKeys() (keyring.MasterKeys, error) {
 }
 
 // checkMasterKey fails unless the administrator's file has the cluster's master key, if there is one.
-func (client *Client) checkMasterKey(ctx context.Context) error {
+func (client *keyClient) checkMasterKey(ctx context.Context) error {
 	ring, err := client.GetKeyRing(ctx)
 	if err != nil {
 		return err
@@ -140,7 +140,7 @@ func (client *Client) checkMasterKey(ctx context.Context) error {
 
 // AddMasterKey appends a new key to the administrator's file. That file will replace those of the gateways, so it must
 // have the cluster's master key, unless isKeyLost is set and no gateway has that either.
-func (client *Client) AddMasterKey(ctx context.Context, isKeyLost bool) (keyring.MasterKey, error) {
+func (client *keyClient) AddMasterKey(ctx context.Context, isKeyLost bool) (keyring.MasterKey, error) {
 	err := client.checkMasterKey(ctx)
 	if errors.Is(err, keyring.ErrMissingMasterKey) && isKeyLost {
 		err = client.requireLostMasterKey(ctx)
@@ -151,7 +151,7 @@ func (client *Client) AddMasterKey(ctx context.Context, isKeyLost bool) (keyring
 	return config.AddMasterKey(client.masterKeyPath)
 }
 
-func (client *Client) requireLostMasterKey(ctx context.Context) error {
+func (client *keyClient) requireLostMasterKey(ctx context.Context) error {
 	status, err := client.GetEncryptionStatus(ctx)
 	for _, gateway := range status.Gateways {
 		if slices.Contains(gateway.MasterKeys, status.MasterKey) {
@@ -164,7 +164,7 @@ func (client *Client) requireLostMasterKey(ctx context.Context) error {
 
 // ActivateMasterKey makes the newest key of the administrator's file the cluster's master key, once
 // every gateway has it.
-func (client *Client) ActivateMasterKey(ctx context.Context, risks ActivationRisks) (EncryptionStatus, error) {
+func (client *keyClient) ActivateMasterKey(ctx context.Context, risks ActivationRisks) (EncryptionStatus, error) {
 	masters, err := client.readMasterKeys()
 	if err != nil {
 		return EncryptionStatus{}, err
@@ -195,7 +195,7 @@ func (client *Client) ActivateMasterKey(ctx context.Context, risks ActivationRis
 }
 
 // CreateEncryptionKey adds a named key for SSE-KMS.
-func (client *Client) CreateEncryptionKey(ctx context.Context, name string) (EncryptionStatus, error) {
+func (client *keyClient) CreateEncryptionKey(ctx context.Context, name string) (EncryptionStatus, error) {
 	masters, err := client.readMasterKeys()
 	if err := cmp.Or(config.ValidateName("key name", name), err); err != nil {
 		return EncryptionStatus{}, err
@@ -204,7 +204,7 @@ func (client *Client) CreateEncryptionKey(ctx context.Context, name string) (Enc
 }
 
 // SetDefaultEncryption selects the encryption of the writes for which neither the request nor the bucket selects one.
-func (client *Client) SetDefaultEncryption(ctx context.Context, policy datakey.Policy) (EncryptionStatus, error) {
+func (client *keyClient) SetDefaultEncryption(ctx context.Context, policy datakey.Policy) (EncryptionStatus, error) {
 	return client.changeRing(ctx, func(ring keyring.Ring) (keyring.Ring, error) {
 		ring.DefaultPolicy = policy
 		return ring, nil
@@ -212,4 +212,4 @@ func (client *Client) SetDefaultEncryption(ctx context.Context, policy datakey.P
 }
 
 // GetMasterKeyFile returns the path of the administrator's master key file, which need not exist.
-func (client *Client) GetMasterKeyFile() string { return client.masterKeyPath }
+func (client *keyClient) GetMasterKeyFile() string { return client.masterKeyPath }

@@ -17,7 +17,7 @@ import (
 )
 
 // GetFailureDomain returns the kind of domain whose loss all data must survive.
-func (client *Client) GetFailureDomain(ctx context.Context) (placement.Domain, error) {
+func (client *configClient) GetFailureDomain(ctx context.Context) (placement.Domain, error) {
 	clusterMap, err := client.cluster.SyncMap(ctx)
 	if err != nil {
 		return 0, err
@@ -26,8 +26,8 @@ func (client *Client) GetFailureDomain(ctx context.Context) (placement.Domain, e
 }
 
 // SetFailureDomain returns once a restore would keep domain.
-func (client *Client) SetFailureDomain(ctx context.Context, domain placement.Domain) error {
-	if _, err := callRoot(ctx, client, protection.SetFailureDomain, domain); err != nil {
+func (client *configClient) SetFailureDomain(ctx context.Context, domain placement.Domain) error {
+	if _, err := callRoot(ctx, client.Conn, protection.SetFailureDomain, domain); err != nil {
 		return err
 	}
 	return client.waitForProtectionRecords(ctx, nil)
@@ -35,7 +35,7 @@ func (client *Client) SetFailureDomain(ctx context.Context, domain placement.Dom
 
 // waitForProtectionRecords waits until a majority of the storage nodes, and those of requiredIDs that are up, store the
 // current cluster.ProtectionRecord. A restore reads a majority too.
-func (client *Client) waitForProtectionRecords(ctx context.Context, requiredIDs []topology.NodeID) error {
+func (client *Conn) waitForProtectionRecords(ctx context.Context, requiredIDs []topology.NodeID) error {
 	return client.waitUntil(ctx, func() (string, error) {
 		pendingIDs, err := callRoot(ctx, client, protection.ListPendingNodes, metadata.Empty{})
 		if err != nil || len(pendingIDs) == 0 {
@@ -69,7 +69,7 @@ func describePendingRecords(clusterMap *cluster.Map, pendingIDs, requiredIDs []t
 }
 
 // ListFailureDomainWarnings returns the warnings of Status about the failure domain, for the latest map of the client.
-func (client *Client) ListFailureDomainWarnings() []string {
+func (client *statusClient) ListFailureDomainWarnings() []string {
 	return listFailureDomainWarnings(client.cluster.GetMap())
 }
 
@@ -123,7 +123,7 @@ func checkProfileFits(clusterMap *cluster.Map, cohort string, profile erasure.Pr
 }
 
 // checkWaveFits fails if the target of one of cohorts in wave is wider than the fitted profile.
-func (client *Client) checkWaveFits(ctx context.Context, wave cluster.Wave, cohorts []string) error {
+func (client *waveClient) checkWaveFits(ctx context.Context, wave cluster.Wave, cohorts []string) error {
 	clusterMap, err := client.cluster.SyncMap(ctx)
 	if err != nil {
 		return err
@@ -137,7 +137,7 @@ func (client *Client) checkWaveFits(ctx context.Context, wave cluster.Wave, coho
 }
 
 // listNarrowedProfiles returns each fitted profile that differs from its cohort's policy.
-func (client *Client) listNarrowedProfiles(ctx context.Context) (map[string]erasure.Profile, error) {
+func (client *nodeClient) listNarrowedProfiles(ctx context.Context) (map[string]erasure.Profile, error) {
 	current, err := client.cluster.SyncMap(ctx)
 	if err != nil {
 		return nil, err

@@ -8,11 +8,11 @@ import (
 )
 
 // ListConversions returns the reports of the latest limit waves, or of all that are kept if limit is 0.
-func (client *Client) ListConversions(ctx context.Context, limit int) (ConversionHistory, error) {
+func (client *waveClient) ListConversions(ctx context.Context, limit int) (ConversionHistory, error) {
 	if limit == 0 {
 		limit = wave.MaxListedCount
 	}
-	waves, err := callRoot(ctx, client, wave.List, limit)
+	waves, err := callRoot(ctx, client.Conn, wave.List, limit)
 	history := ConversionHistory{Waves: []*ConversionReport{}}
 	for index, progress := range waves {
 		isSuperseded := index > 0 && progress.Wave.IsActive()

@@ -53,7 +53,7 @@ func SelectTabletCount(clusterConfig cluster.Config, seeds []cluster.NodeInfo) i
 
 // InitializeCluster waits for all seeds, creates the root tablet on some of them and writes the first map.
 // It can be repeated with the same keys. It never creates a second root once a seed has joined the first.
-func (client *Client) InitializeCluster(ctx context.Context, request InitRequest) error {
+func (client *configClient) InitializeCluster(ctx context.Context, request InitRequest) error {
 	if err := request.Settings.Validate(); err != nil {
 		return err
 	}
@@ -96,7 +96,7 @@ func (client *Client) InitializeCluster(ctx context.Context, request InitRequest
 				return "", err
 			}
 		}
-		_, err := callRoot(ctx, client, membership.Initialize, initial)
+		_, err := callRoot(ctx, client.Conn, membership.Initialize, initial)
 		if joinedSeed == "" || !errors.Is(err, errkind.Unavailable) {
 			return "", err
 		}
@@ -111,7 +111,7 @@ func (client *Client) InitializeCluster(ctx context.Context, request InitRequest
 	})
 }
 
-func (client *Client) waitForSeed(ctx context.Context, address string) (reply liveness.ProbeReply, err error) {
+func (client *configClient) waitForSeed(ctx context.Context, address string) (reply liveness.ProbeReply, err error) {
 	err = client.waitUntil(ctx, func() (string, error) {
 		probeCtx, cancel := context.WithTimeout(ctx, probeTimeout)
 		defer cancel()
@@ -128,7 +128,7 @@ func (client *Client) waitForSeed(ctx context.Context, address string) (reply li
 }
 
 // WaitUntilReady waits until the named nodes are up in the map and every tablet serves.
-func (client *Client) WaitUntilReady(ctx context.Context, nodeNames []string) error {
+func (client *Conn) WaitUntilReady(ctx context.Context, nodeNames []string) error {
 	return client.waitUntil(ctx, func() (string, error) {
 		if _, err := callRoot(ctx, client, liveness.CheckNodes, 0); err != nil {
 			return "", err

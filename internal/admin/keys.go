@@ -41,7 +41,7 @@ type KeyRequest struct {
 }
 
 // CreateKey stores a key. The report lacks its secret.
-func (client *Client) CreateKey(ctx context.Context, request KeyRequest) (KeyReport, error) {
+func (client *customerClient) CreateKey(ctx context.Context, request KeyRequest) (KeyReport, error) {
 	if err := access.ValidateKeyPair(request.AccessKey, request.SecretKey); err != nil {
 		return KeyReport{}, err
 	}
@@ -53,25 +53,25 @@ func (client *Client) CreateKey(ctx context.Context, request KeyRequest) (KeyRep
 		}
 		key.ExpiresAt = now.Add(request.Lifetime)
 	}
-	stored, err := callRoot(ctx, client, access.CreateKey, key)
+	stored, err := callRoot(ctx, client.Conn, access.CreateKey, key)
 	return newKeyReport(stored), err
 }
 
 // RevokeKey disables a key permanently.
-func (client *Client) RevokeKey(ctx context.Context, accessKey string) (KeyReport, error) {
-	key, err := callRoot(ctx, client, access.RevokeKey, accessKey)
+func (client *customerClient) RevokeKey(ctx context.Context, accessKey string) (KeyReport, error) {
+	key, err := callRoot(ctx, client.Conn, access.RevokeKey, accessKey)
 	return newKeyReport(key), err
 }
 
 // SetGrant replaces the rights of a key on the bucket and prefix of grant.
-func (client *Client) SetGrant(ctx context.Context, accessKey string, grant access.Grant) (KeyReport, error) {
-	key, err := callRoot(ctx, client, access.SetGrant, access.GrantRequest{AccessKey: accessKey, Grant: grant})
+func (client *customerClient) SetGrant(ctx context.Context, accessKey string, grant access.Grant) (KeyReport, error) {
+	key, err := callRoot(ctx, client.Conn, access.SetGrant, access.GrantRequest{AccessKey: accessKey, Grant: grant})
 	return newKeyReport(key), err
 }
 
 // ListKeys returns the keys of customer, or all keys for "", ordered by customer and creation time.
-func (client *Client) ListKeys(ctx context.Context, customer string) ([]KeyReport, error) {
-	keys, err := callRoot(ctx, client, access.ListKeys, customer)
+func (client *customerClient) ListKeys(ctx context.Context, customer string) ([]KeyReport, error) {
+	keys, err := callRoot(ctx, client.Conn, access.ListKeys, customer)
 	reports := make([]KeyReport, len(keys))
 	for index, key := range keys {
 		reports[index] = newKeyReport(key)

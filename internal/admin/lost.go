@@ -41,7 +41,7 @@ type lossBroadcast struct {
 
 // DeclareLost lets the recoveries that are running go ahead without the lost servers, and returns once every tablet has
 // a leader. It needs none before: it calls the seeds and the members that they name, and then the other servers of the map.
-func (client *Client) DeclareLost(ctx context.Context, declaration tablet.LossDeclaration) (*LossReport, error) {
+func (client *recoveryClient) DeclareLost(ctx context.Context, declaration tablet.LossDeclaration) (*LossReport, error) {
 	for _, address := range declaration.Addresses {
 		if _, _, err := net.SplitHostPort(address); err != nil {
 			return nil, errkind.Invalid.Errorf("%q is not a server's HOST:PORT address: names cannot be resolved without a leader", address)
@@ -66,7 +66,7 @@ func (client *Client) DeclareLost(ctx context.Context, declaration tablet.LossDe
 		return nil, err
 	}
 	// The declaration precedes the root's first leader, so no transaction can hold both it and its event.
-	if _, err := callRoot(ctx, client, audit.RecordLossDeclaration, declaration); err != nil {
+	if _, err := callRoot(ctx, client.Conn, audit.RecordLossDeclaration, declaration); err != nil {
 		return nil, broadcast.explainOutage(err)
 	}
 	for _, address := range declaration.Addresses {
@@ -75,7 +75,7 @@ func (client *Client) DeclareLost(ctx context.Context, declaration tablet.LossDe
 			return nil, errkind.NotFound.Errorf("no node has the address %s", address)
 		}
 	}
-	if _, err := callRoot(ctx, client, clusterstate.GetReport, 0); err != nil {
+	if _, err := callRoot(ctx, client.Conn, clusterstate.GetReport, 0); err != nil {
 		return nil, broadcast.explainOutage(err)
 	}
 	return &broadcast.report, nil

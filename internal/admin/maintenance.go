@@ -22,7 +22,7 @@ import (
 
 // Scrub asks for a verification of every volume. With shouldWait it returns once all are verified and
 // their damage is repaired, and fails if some blocks cannot be decoded.
-func (client *Client) Scrub(ctx context.Context, shouldWait bool) error {
+func (client *dataClient) Scrub(ctx context.Context, shouldWait bool) error {
 	return client.requestWork(ctx, coordinator.ScrubWork, shouldWait, checkScrubProgress)
 }
 
@@ -43,7 +43,7 @@ func checkScrubProgress(summary reporting.Summary) (pending string, err error) {
 
 // CollectGarbage asks for everything that no reader needs to be reclaimed, without the garbage delay, and for all
 // packing and compaction. It also returns if those cannot proceed, which CheckPacking then says.
-func (client *Client) CollectGarbage(ctx context.Context, shouldWait bool) error {
+func (client *dataClient) CollectGarbage(ctx context.Context, shouldWait bool) error {
 	// A tablet may finish the request, and the quarantine may end, before the first poll.
 	clusterMap, err := client.cluster.SyncMap(ctx)
 	if err != nil {
@@ -54,14 +54,14 @@ func (client *Client) CollectGarbage(ctx context.Context, shouldWait bool) error
 }
 
 // FreeGarbage is CollectGarbage without packing and compaction, so it copies nothing.
-func (client *Client) FreeGarbage(ctx context.Context, shouldWait bool) error {
+func (client *dataClient) FreeGarbage(ctx context.Context, shouldWait bool) error {
 	return client.requestCollection(ctx, coordinator.CollectionWork, shouldWait)
 }
 
-func (client *Client) requestCollection(ctx context.Context, work coordinator.Work, shouldWait bool) error {
+func (client *dataClient) requestCollection(ctx context.Context, work coordinator.Work, shouldWait bool) error {
 	// A home collects only the deletions that it knows of. If one cannot learn of them now, the others need not wait.
 	if err := client.flushOutboxes(ctx); err != nil && shouldWait {
-		if _, err := callRoot(ctx, client, coordinator.RequestWork, work); err != nil {
+		if _, err := callRoot(ctx, client.Conn, coordinator.RequestWork, work); err != nil {
 			return err
 		}
 		if err := client.waitForOutboxes(ctx); err != nil {
@@ -86,7 +86,7 @@ func (client *Client) requestCollection(ctx context.Context, work coordinator.Wo
 		case summary.CleanupCount > 0:
 			return "shard files are being deleted", nil
 		}
-		nodeCount, err := callRoot(ctx, client, sweep.CountPending, collectionEpoch)
+		nodeCount, err := callRoot(ctx, client.Conn, sweep.CountPending, collectionEpoch)
 		if nodeCount == 0 {
 			return "", err
 		}
@@ -94,7 +94,7 @@ func (client *Client) requestCollection(ctx context.Context, work coordinator.Wo
 	})
 }
 
-func (client *Client) flushOutboxes(ctx context.Context) error {
+func (client *dataClient) flushOutboxes(ctx context.Context) error {
 	clusterMap, err := client.cluster.SyncMap(ctx)
 	if err != nil {
 		return err
@@ -102,7 +102,7 @@ func (client *Client) flushOutboxes(ctx context.Context) error {
 	return collector.FlushOutboxes(ctx, client.cluster, clusterMap)
 }
 
-func (client *Client) waitForOutboxes(ctx context.Context) error {
+func (client *dataClient) waitForOutboxes(ctx context.Context) error {
 	return client.waitUntil(ctx, func() (string, error) {
 		err := client.flushOutboxes(ctx)
 		if errors.Is(err, suspension.ErrSuspended) {
@@ -114,7 +114,7 @@ func (client *Client) waitForOutboxes(ctx context.Context) error {
 
 // CheckPacking follows CollectGarbage, and returns the failure with which that has left moves undone, if any. It fails if that
 // failure has left deleted bytes in packed rows, which the caller has asked to erase.
-func (client *Client) CheckPacking(ctx context.Context) (failure string, err error) {
+func (client *dataClient) CheckPacking(ctx context.Context) (failure string, err error) {
 	var current reporting.Summary
 	err = client.waitForSummary(ctx, func(summary reporting.Summary) (string, error) {
 		current = summary
@@ -142,7 +142,7 @@ func checkDeletedBytes(summary reporting.Summary) error {
 }
 
 // CheckErasure follows CollectGarbage. It fails if that had to skip files on nodes that are up, which may hold deleted bytes.
-func (client *Client) CheckErasure(ctx context.Context) error {
+func (client *dataClient) CheckErasure(ctx context.Context) error {
 	clusterMap, err := client.cluster.SyncMap(ctx)
 	if err != nil {
 		return err
@@ -154,7 +154,7 @@ func (client *Client) CheckErasure(ctx context.Context) error {
 		return errors.New("the quarantine was released during the collection, so deleted bytes may remain: repeat the command")
 	}
 	err = client.waitForSummary(ctx, func(summary reporting.Summary) (string, error) {
-		hasKeptCopies, err := callRoot(ctx, client, sweep.HasKeptCopies, metadata.Empty{})
+		hasKeptCopies, err := callRoot(ctx, client.Conn, sweep.HasKeptCopies, metadata.Empty{})
 		if err != nil || !summary.HasFailedDeletions && !hasKeptCopies {
 			return "", err
 		}
@@ -164,7 +164,7 @@ func (client *Client) CheckErasure(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	failures, err := callRoot(ctx, client, sweep.ListAbandoned, metadata.Empty{})
+	failures, err := callRoot(ctx, client.Conn, sweep.ListAbandoned, metadata.Empty{})
 	if len(failures) == 0 {
 		return err
 	}
@@ -173,7 +173,7 @@ func (client *Client) CheckErasure(ctx context.Context) error {
 
 // CheckDeletions follows a conversion, which finishes without the files that a node cannot delete. It fails if such files remain
 // for blockedTimeout.
-func (client *Client) CheckDeletions(ctx context.Context) error {
+func (client *dataClient) CheckDeletions(ctx context.Context) error {
 	startedAt := time.Now()
 	return client.waitUntil(ctx, func() (string, error) {
 		failure, err := client.describeFailedDeletions(ctx)
@@ -185,8 +185,8 @@ func (client *Client) CheckDeletions(ctx context.Context) error {
 }
 
 // describeFailedDeletions returns "" unless the deletions or the sweeps of some node keep failing.
-func (client *Client) describeFailedDeletions(ctx context.Context) (string, error) {
-	report, err := callRoot(ctx, client, clusterstate.GetReport, time.Minute)
+func (client *dataClient) describeFailedDeletions(ctx context.Context) (string, error) {
+	report, err := callRoot(ctx, client.Conn, clusterstate.GetReport, time.Minute)
 	if err != nil {
 		return "", err
 	}
@@ -195,7 +195,7 @@ func (client *Client) describeFailedDeletions(ctx context.Context) (string, erro
 			return membership.DeletionFailure, nil
 		}
 	}
-	failures, err := callRoot(ctx, client, sweep.ListAbandoned, metadata.Empty{})
+	failures, err := callRoot(ctx, client.Conn, sweep.ListAbandoned, metadata.Empty{})
 	if len(failures) == 0 {
 		return "", err
 	}
@@ -208,15 +208,15 @@ func describeFirstFailure(failures map[string]string) string {
 	return fmt.Sprintf("node %s: %s", name, failures[name])
 }
 
-func (client *Client) requestWork(ctx context.Context, work coordinator.Work, shouldWait bool, check func(reporting.Summary) (pending string, err error)) error {
-	if _, err := callRoot(ctx, client, coordinator.RequestWork, work); err != nil || !shouldWait {
+func (client *dataClient) requestWork(ctx context.Context, work coordinator.Work, shouldWait bool, check func(reporting.Summary) (pending string, err error)) error {
+	if _, err := callRoot(ctx, client.Conn, coordinator.RequestWork, work); err != nil || !shouldWait {
 		return err
 	}
 	return client.waitForSummary(ctx, check)
 }
 
 // waitForSummary polls the tablets under the latest map until check names nothing that is pending.
-func (client *Client) waitForSummary(ctx context.Context, check func(reporting.Summary) (pending string, err error)) error {
+func (client *Conn) waitForSummary(ctx context.Context, check func(reporting.Summary) (pending string, err error)) error {
 	// Collections that are requested after the first poll must not prolong the wait.
 	var collectionEpoch uint64
 	return client.waitUntil(ctx, func() (string, error) {

@@ -22,19 +22,19 @@ const (
 
 // GetNodeMetrics returns the metrics of one node in the Prometheus text format. It uses the cached map, so it works
 // while the root has no leader.
-func (client *Client) GetNodeMetrics(ctx context.Context, name string) ([]byte, error) {
+func (client *statusClient) GetNodeMetrics(ctx context.Context, name string) ([]byte, error) {
 	return callNamedNode(ctx, client, telemetry.GetMetrics, name, struct{}{})
 }
 
 // GetNodeProfile returns a profile of one node's process, in the format of pprof.
-func (client *Client) GetNodeProfile(ctx context.Context, name string, request telemetry.ProfileRequest) ([]byte, error) {
+func (client *statusClient) GetNodeProfile(ctx context.Context, name string, request telemetry.ProfileRequest) ([]byte, error) {
 	if _, err := client.cluster.SyncMap(ctx); err != nil {
 		return nil, err
 	}
 	return callNamedNode(ctx, client, telemetry.GetProfile, name, request)
 }
 
-func callNamedNode[Request any](ctx context.Context, client *Client, method rpc.Method[Request, []byte], name string, request Request) ([]byte, error) {
+func callNamedNode[Request any](ctx context.Context, client *statusClient, method rpc.Method[Request, []byte], name string, request Request) ([]byte, error) {
 	nodes := client.cluster.GetMap().ListNodes(func(node cluster.Node) bool { return node.Name == name && node.State != cluster.NodeReplaced })
 	if len(nodes) == 0 {
 		return nil, errkind.NotFound.Errorf("no node is named %q", name)
@@ -43,7 +43,7 @@ func callNamedNode[Request any](ctx context.Context, client *Client, method rpc.
 }
 
 // CollectReadLatencies returns the histogram of each gateway that is up in the cached map and answers, by name.
-func (client *Client) CollectReadLatencies(ctx context.Context) map[string]telemetry.ReadLatency {
+func (client *statusClient) CollectReadLatencies(ctx context.Context) map[string]telemetry.ReadLatency {
 	latencies := map[string]telemetry.ReadLatency{}
 	var mutex sync.Mutex
 	var calls errgroup.Group
@@ -66,14 +66,14 @@ func (client *Client) CollectReadLatencies(ctx context.Context) map[string]telem
 }
 
 // GetRecentStatus is GetStatus for a caller that polls: a large cluster answers from probes that are up to maxAge old.
-func (client *Client) GetRecentStatus(ctx context.Context, maxAge time.Duration) (*Status, error) {
+func (client *statusClient) GetRecentStatus(ctx context.Context, maxAge time.Duration) (*Status, error) {
 	return client.buildStatus(ctx, func() (clusterstate.Report, error) {
-		return callRoot(ctx, client, clusterstate.GetStatusReport, maxAge)
+		return callRoot(ctx, client.Conn, clusterstate.GetStatusReport, maxAge)
 	})
 }
 
 // SumConversionCaps returns the bytes per second that the storage nodes of a wave's cohorts may send for it, by the cached map.
-func (client *Client) SumConversionCaps(wave *ConversionReport) (bytesPerSecond float64) {
+func (client *waveClient) SumConversionCaps(wave *ConversionReport) (bytesPerSecond float64) {
 	clusterMap := client.cluster.GetMap()
 	for _, node := range clusterMap.ListNodes(cluster.Node.IsUpStorage) {
 		if _, isSelected := wave.Targets[node.Cohort]; isSelected {

@@ -57,12 +57,12 @@ type ChunkLocation struct {
 }
 
 // LocateObject returns the chunks of a version of key, or of the current one if versionID is empty.
-func (client *Client) LocateObject(ctx context.Context, bucketName, key string, versionID metadata.VersionID) (*ObjectLocation, error) {
+func (client *dataClient) LocateObject(ctx context.Context, bucketName, key string, versionID metadata.VersionID) (*ObjectLocation, error) {
 	clusterMap, _, err := client.probeAndSyncMap(ctx)
 	if err != nil {
 		return nil, err
 	}
-	bucket, err := callRoot(ctx, client, bucketmeta.GetBucket, bucketName)
+	bucket, err := callRoot(ctx, client.Conn, bucketmeta.GetBucket, bucketName)
 	if err != nil {
 		return nil, err
 	}
@@ -104,7 +104,7 @@ func (client *Client) LocateObject(ctx context.Context, bucketName, key string, 
 }
 
 // probeAndSyncMap returns a map that reflects a probe of every node, and has the silent ones as down.
-func (client *Client) probeAndSyncMap(ctx context.Context) (clusterMap *cluster.Map, silent []topology.NodeID, err error) {
+func (client *dataClient) probeAndSyncMap(ctx context.Context) (clusterMap *cluster.Map, silent []topology.NodeID, err error) {
 	if silent, err = client.listSilentNodes(ctx); err != nil {
 		return nil, nil, err
 	}

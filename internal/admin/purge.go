@@ -45,7 +45,7 @@ type LockedBucket struct {
 
 // purge deletes through the same calls as a client without the right to bypass Object Lock.
 type purge struct {
-	client     *Client
+	client     *customerClient
 	store      *object.Store
 	onProgress func(PurgeReport)
 
@@ -55,7 +55,7 @@ type purge struct {
 
 // PurgeCustomer deletes the data and buckets of a suspended customer, and then revokes its keys. It stops if the
 // customer is resumed. A repetition continues with what is left. onProgress is never called concurrently.
-func (client *Client) PurgeCustomer(
+func (client *customerClient) PurgeCustomer(
 	ctx context.Context, name string, onProgress func(PurgeReport),
 ) (PurgeReport, error) {
 	run := &purge{client: client, store: object.NewStore(client.cluster, 0), onProgress: onProgress}
@@ -64,7 +64,7 @@ func (client *Client) PurgeCustomer(
 	if err := run.requireSuspension(ctx); err != nil {
 		return run.report, err
 	}
-	if _, err := callRoot(ctx, client, audit.RecordPurge, name); err != nil {
+	if _, err := callRoot(ctx, client.Conn, audit.RecordPurge, name); err != nil {
 		return run.report, err
 	}
 	err := run.purgeBuckets(ctx)
@@ -85,7 +85,7 @@ func (run *purge) purgeBuckets(ctx context.Context) error {
 			return err
 		}
 		if len(buckets) == 0 {
-			_, err := callRoot(ctx, run.client, access.ResetCustomer, access.GetCustomer(ctx))
+			_, err := callRoot(ctx, run.client.Conn, access.ResetCustomer, access.GetCustomer(ctx))
 			return err
 		}
 		tasks, ctx := errgroup.WithContext(ctx)
@@ -101,7 +101,7 @@ func (run *purge) purgeBuckets(ctx context.Context) error {
 }
 
 func (run *purge) requireSuspension(ctx context.Context) error {
-	customer, err := callRoot(ctx, run.client, access.GetCustomerRecord, access.GetCustomer(ctx))
+	customer, err := callRoot(ctx, run.client.Conn, access.GetCustomerRecord, access.GetCustomer(ctx))
 	return cmp.Or(err, customer.RequireSuspension())
 }
 

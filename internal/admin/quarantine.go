@@ -23,19 +23,19 @@ const resumedQuarantineWarning = "the quarantine has resumed, because a storage 
 
 // ReleaseQuarantine lets garbage collection delete what the restored metadata does not list. It refuses while an object is
 // unreadable and the restore may have missed shard files, because that object may need them and the quarantined ones.
-func (client *Client) ReleaseQuarantine(ctx context.Context) error {
+func (client *recoveryClient) ReleaseQuarantine(ctx context.Context) error {
 	return client.sendRelease(ctx, func(clusterMap *cluster.Map) (membership.ReleaseRequest, error) {
 		return client.checkRelease(ctx, clusterMap)
 	})
 }
 
 // ForceQuarantineRelease is ReleaseQuarantine without its check.
-func (client *Client) ForceQuarantineRelease(ctx context.Context) error {
+func (client *recoveryClient) ForceQuarantineRelease(ctx context.Context) error {
 	return client.sendRelease(ctx, func(*cluster.Map) (membership.ReleaseRequest, error) { return membership.ReleaseRequest{}, nil })
 }
 
 // sendRelease repeats newRequest and the release while the cluster is unavailable, as it is in an election.
-func (client *Client) sendRelease(ctx context.Context, newRequest func(*cluster.Map) (membership.ReleaseRequest, error)) error {
+func (client *recoveryClient) sendRelease(ctx context.Context, newRequest func(*cluster.Map) (membership.ReleaseRequest, error)) error {
 	// A retry before the first map could outlast a restore, and release a quarantine that has begun after the command.
 	if client.cluster.GetMap().Version == 0 {
 		if _, err := client.cluster.SyncMap(ctx); err != nil {
@@ -53,12 +53,12 @@ func (client *Client) sendRelease(ctx context.Context, newRequest func(*cluster.
 			return "", err
 		}
 		hasSentRequest = true
-		_, err = callRoot(ctx, client, membership.ReleaseQuarantine, request)
+		_, err = callRoot(ctx, client.Conn, membership.ReleaseQuarantine, request)
 		return "", err
 	})
 }
 
-func (client *Client) checkRelease(ctx context.Context, clusterMap *cluster.Map) (request membership.ReleaseRequest, err error) {
+func (client *recoveryClient) checkRelease(ctx context.Context, clusterMap *cluster.Map) (request membership.ReleaseRequest, err error) {
 	if !clusterMap.Restore.HasQuarantine {
 		return membership.ReleaseRequest{HasSeenNoQuarantine: true}, nil
 	}
@@ -98,16 +98,16 @@ func (client *Client) checkRelease(ctx context.Context, clusterMap *cluster.Map)
 	return request, nil
 }
 
-func (client *Client) hasUnreadableObject(ctx context.Context) (bool, error) {
-	damaged, err := client.ListDamagedObjects(ctx, DamageRequest{MinCondition: redundancy.Unverified, Limit: 1})
+func (client *recoveryClient) hasUnreadableObject(ctx context.Context) (bool, error) {
+	damaged, err := client.data.ListDamagedObjects(ctx, DamageRequest{MinCondition: redundancy.Unverified, Limit: 1})
 	return err == nil && len(damaged.Objects) > 0, err
 }
 
 // scrubRestoredRows waits for a scrub that follows restore. The restore verifies a row only if it finds a copy of it, so any
 // other row may be a freed one whose holes a copy of the files has filled. Its moved bytes may be on nodes that no record lists.
-func (client *Client) scrubRestoredRows(ctx context.Context, restore cluster.Restore) (hasUnreadable bool, err error) {
+func (client *recoveryClient) scrubRestoredRows(ctx context.Context, restore cluster.Restore) (hasUnreadable bool, err error) {
 	if !restore.HasScrubRequest {
-		if err := client.Scrub(ctx, false); err != nil {
+		if err := client.data.Scrub(ctx, false); err != nil {
 			return false, err
 		}
 	}
@@ -126,7 +126,7 @@ func (client *Client) scrubRestoredRows(ctx context.Context, restore cluster.Res
 }
 
 // listUnsurveyedHolders returns the names of the nodes that may hold quarantined shard files which the restore has not seen.
-func (client *Client) listUnsurveyedHolders(ctx context.Context, clusterMap *cluster.Map) (names []string, err error) {
+func (client *recoveryClient) listUnsurveyedHolders(ctx context.Context, clusterMap *cluster.Map) (names []string, err error) {
 	for _, node := range clusterMap.ListNodes(clusterMap.Restore.IsUnsurveyed) {
 		if mayHold, err := client.mayHoldQuarantinedFiles(ctx, node, clusterMap.Restore); err != nil {
 			return nil, fmt.Errorf("list the shards of node %s: %w", node.Name, err)
@@ -148,7 +148,7 @@ func describeMissedFiles(restore cluster.Restore, holderNames []string) string {
 	return ""
 }
 
-func (client *Client) mayHoldQuarantinedFiles(ctx context.Context, node cluster.Node, restore cluster.Restore) (bool, error) {
+func (client *recoveryClient) mayHoldQuarantinedFiles(ctx context.Context, node cluster.Node, restore cluster.Restore) (bool, error) {
 	if node.State != cluster.NodeUp {
 		return true, nil
 	}

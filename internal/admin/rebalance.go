@@ -33,7 +33,7 @@ type RebalanceNode struct {
 }
 
 // PlanRebalance changes nothing. Empty cohorts select those of the running rebalance, or else all.
-func (client *Client) PlanRebalance(ctx context.Context, cohorts []string) (*RebalanceReport, error) {
+func (client *nodeClient) PlanRebalance(ctx context.Context, cohorts []string) (*RebalanceReport, error) {
 	clusterMap, err := client.cluster.SyncMap(ctx)
 	if err != nil {
 		return nil, err
@@ -61,19 +61,19 @@ func (client *Client) PlanRebalance(ctx context.Context, cohorts []string) (*Reb
 }
 
 // StartRebalance starts or resumes a rebalance of cohorts, or of all if that is empty.
-func (client *Client) StartRebalance(ctx context.Context, cohorts []string) error {
-	_, err := callRoot(ctx, client, coordinator.SetRebalance, coordinator.RebalanceRequest{IsRunning: true, Cohorts: cohorts})
+func (client *nodeClient) StartRebalance(ctx context.Context, cohorts []string) error {
+	_, err := callRoot(ctx, client.Conn, coordinator.SetRebalance, coordinator.RebalanceRequest{IsRunning: true, Cohorts: cohorts})
 	return err
 }
 
 // StopRebalance discards the copies in progress. What has moved stays where it is.
-func (client *Client) StopRebalance(ctx context.Context) error {
-	_, err := callRoot(ctx, client, coordinator.SetRebalance, coordinator.RebalanceRequest{})
+func (client *nodeClient) StopRebalance(ctx context.Context) error {
+	_, err := callRoot(ctx, client.Conn, coordinator.SetRebalance, coordinator.RebalanceRequest{})
 	return err
 }
 
 // WaitForRebalance returns once the rebalance has finished, and fails if it is stopped or blocked.
-func (client *Client) WaitForRebalance(ctx context.Context, onProgress func(pending string)) error {
+func (client *nodeClient) WaitForRebalance(ctx context.Context, onProgress func(pending string)) error {
 	var blockage blockageTimer
 	return client.waitUntil(ctx, func() (string, error) {
 		clusterMap, err := client.cluster.SyncMap(ctx)
@@ -86,7 +86,7 @@ func (client *Client) WaitForRebalance(ctx context.Context, onProgress func(pend
 		if !clusterMap.Rebalance.IsRunning() {
 			return "", nil
 		}
-		progress, err := callRoot(ctx, client, coordinator.GetRebalanceProgress, metadata.Empty{})
+		progress, err := callRoot(ctx, client.Conn, coordinator.GetRebalanceProgress, metadata.Empty{})
 		if err != nil || !progress.StartedAt.Equal(clusterMap.Rebalance.StartedAt) {
 			return "the moves are being planned", err
 		}

@@ -46,7 +46,7 @@ type RotationReport struct {
 }
 
 // RotateAuthority runs one step on the directory of the authority. A step can be repeated.
-func (client *Client) RotateAuthority(
+func (client *certClient) RotateAuthority(
 	ctx context.Context, directory string, step RotationStep,
 ) (*RotationReport, error) {
 	issuer, directory, err := client.loadIssuer(directory)
@@ -74,7 +74,7 @@ func (client *Client) RotateAuthority(
 	if err := requireFilesOfNodes(client.cluster.GetMap(), files, directory); err != nil {
 		return nil, err
 	}
-	if _, err := callRoot(ctx, client, audit.RecordRotation, string(step)); err != nil {
+	if _, err := callRoot(ctx, client.Conn, audit.RecordRotation, string(step)); err != nil {
 		return nil, err
 	}
 	if err := changeAuthorities(); err != nil {
@@ -143,7 +143,7 @@ func requireFilesOfNodes(clusterMap *cluster.Map, files map[string]*rpc.Credenti
 }
 
 // waitForCredentials returns the names of the nodes that are down, once isReady holds for all that are up.
-func (client *Client) waitForCredentials(
+func (client *certClient) waitForCredentials(
 	ctx context.Context, isReady func(rpc.Description) bool,
 ) (downNames []string, err error) {
 	// readyIncarnations holds the cluster.NodeInfo.Incarnation of each process that needs no further call.

@@ -58,7 +58,7 @@ func (report *StopReport) GetError() error {
 }
 
 // CheckStop changes nothing, so its answer does not bind other administrators. That of StartMaintenance does.
-func (client *Client) CheckStop(ctx context.Context, selector cluster.NodeSelector) (*StopReport, error) {
+func (client *nodeClient) CheckStop(ctx context.Context, selector cluster.NodeSelector) (*StopReport, error) {
 	selected, err := client.selectNodes(ctx, selector)
 	if err != nil {
 		return nil, err
@@ -67,7 +67,7 @@ func (client *Client) CheckStop(ctx context.Context, selector cluster.NodeSelect
 }
 
 // listSilentNodes returns the nodes that are up in the map, and answer none of up to maxProbeCount probes.
-func (client *Client) listSilentNodes(ctx context.Context) ([]topology.NodeID, error) {
+func (client *Conn) listSilentNodes(ctx context.Context) ([]topology.NodeID, error) {
 	silent, err := callRoot(ctx, client, liveness.CheckNodes, 0)
 	for probeCount := 1; probeCount < maxProbeCount && err == nil && len(silent) > 0; probeCount++ {
 		var latest []topology.NodeID
@@ -78,7 +78,7 @@ func (client *Client) listSilentNodes(ctx context.Context) ([]topology.NodeID, e
 }
 
 // probeSelection returns selected under a map that has the verdicts of fresh probes, and the nodes that are silent.
-func (client *Client) probeSelection(ctx context.Context, selected selection) (selection, []topology.NodeID, error) {
+func (client *nodeClient) probeSelection(ctx context.Context, selected selection) (selection, []topology.NodeID, error) {
 	silent, err := client.listSilentNodes(ctx)
 	if err != nil {
 		return selected, nil, err
@@ -90,7 +90,7 @@ func (client *Client) probeSelection(ctx context.Context, selected selection) (s
 	return selected.updateMap(clusterMap), silent, nil
 }
 
-func (client *Client) checkStop(ctx context.Context, selected selection) (*StopReport, error) {
+func (client *nodeClient) checkStop(ctx context.Context, selected selection) (*StopReport, error) {
 	startedAt := time.Now()
 	// Every node is probed first, so a restart that the map has missed counts too.
 	silent, err := client.listSilentNodes(ctx)
@@ -98,7 +98,7 @@ func (client *Client) checkStop(ctx context.Context, selected selection) (*StopR
 		return nil, err
 	}
 	// A reply from before startedAt may be that of a process whose node is up again with an empty disk.
-	health, err := callRoot(ctx, client, clusterstate.GetReport, time.Since(startedAt))
+	health, err := callRoot(ctx, client.Conn, clusterstate.GetReport, time.Since(startedAt))
 	if err != nil {
 		return nil, err
 	}
@@ -209,7 +209,7 @@ type MaintenanceRequest struct {
 }
 
 // StartMaintenance returns once the nodes may be stopped: they are in maintenance, take no writes and lead no tablet.
-func (client *Client) StartMaintenance(ctx context.Context, request MaintenanceRequest, onProgress func(pending string)) (report *StopReport, err error) {
+func (client *nodeClient) StartMaintenance(ctx context.Context, request MaintenanceRequest, onProgress func(pending string)) (report *StopReport, err error) {
 	check := func(selected selection) (err error) {
 		if report, err = client.checkStop(ctx, selected); err != nil || request.IsForced {
 			return err
@@ -255,7 +255,7 @@ func (report *StopReport) describePendingStop(isForced bool) (string, error) {
 }
 
 // EndMaintenance returns the selected nodes to service. One that has been down for the repair delay is then lost.
-func (client *Client) EndMaintenance(ctx context.Context, selector cluster.NodeSelector, shouldWait bool) error {
+func (client *nodeClient) EndMaintenance(ctx context.Context, selector cluster.NodeSelector, shouldWait bool) error {
 	if shouldWait {
 		if err := client.waitUntil(ctx, func() (string, error) { return client.describeAbsentNode(ctx, selector) }); err != nil {
 			return err
@@ -273,7 +273,7 @@ func (client *Client) EndMaintenance(ctx context.Context, selector cluster.NodeS
 }
 
 // describeAbsentNode names a selected node that does not answer a probe now, if there is one.
-func (client *Client) describeAbsentNode(ctx context.Context, selector cluster.NodeSelector) (string, error) {
+func (client *nodeClient) describeAbsentNode(ctx context.Context, selector cluster.NodeSelector) (string, error) {
 	silent, err := client.listSilentNodes(ctx)
 	if err != nil {
 		return "", err

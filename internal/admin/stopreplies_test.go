@@ -47,7 +47,7 @@ func TestStopCheckAcceptsNoReplyFromBeforeItsStart(t *testing.T) {
 	members := []topology.Peer{endpoint.Peer}
 	require.NoError(t, tablet.Bootstrap(t.Context(), endpoint.Client, metadata.RootTablet, members))
 	<-leaders
-	client := &Client{cluster: &mapclient.Client{Router: routing.NewRouter(endpoint.Client, func(tablet.ID) []topology.Peer { return members })}}
+	client := newNodeClient(&Conn{cluster: &mapclient.Client{Router: routing.NewRouter(endpoint.Client, func(tablet.ID) []topology.Peer { return members })}})
 
 	var startedAt time.Time
 	// A loaded machine can make the root unavailable for a while.

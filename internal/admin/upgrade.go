@@ -120,11 +120,11 @@ func (status *Status) addUpgrade(upgrade *UpgradeStatus) {
 }
 
 // GetUpgradeStatus probes every node first, so that it includes the latest restarts.
-func (client *Client) GetUpgradeStatus(ctx context.Context) (*UpgradeStatus, error) {
-	if _, err := callRoot(ctx, client, liveness.CheckNodes, 0); err != nil {
+func (client *configClient) GetUpgradeStatus(ctx context.Context) (*UpgradeStatus, error) {
+	if _, err := callRoot(ctx, client.Conn, liveness.CheckNodes, 0); err != nil {
 		return nil, err
 	}
-	refusals, err := callRoot(ctx, client, protection.ListRefusals, metadata.Empty{})
+	refusals, err := callRoot(ctx, client.Conn, protection.ListRefusals, metadata.Empty{})
 	if err != nil {
 		return nil, err
 	}
@@ -136,7 +136,7 @@ func (client *Client) GetUpgradeStatus(ctx context.Context) (*UpgradeStatus, err
 }
 
 // FinalizeUpgrade returns once every node that is up uses the highest level that all support. It can be repeated.
-func (client *Client) FinalizeUpgrade(ctx context.Context) (*UpgradeStatus, error) {
+func (client *configClient) FinalizeUpgrade(ctx context.Context) (*UpgradeStatus, error) {
 	status, err := client.GetUpgradeStatus(ctx)
 	if err != nil {
 		return nil, err
@@ -148,7 +148,7 @@ func (client *Client) FinalizeUpgrade(ctx context.Context) (*UpgradeStatus, erro
 				"this binary does not support format level %d: run the command with the new release",
 				status.AvailableLevel)
 		}
-		if _, err := callRoot(ctx, client, protection.FinalizeUpgrade, metadata.Empty{}); err != nil {
+		if _, err := callRoot(ctx, client.Conn, protection.FinalizeUpgrade, metadata.Empty{}); err != nil {
 			return nil, err
 		}
 	}
@@ -158,13 +158,13 @@ func (client *Client) FinalizeUpgrade(ctx context.Context) (*UpgradeStatus, erro
 	return client.GetUpgradeStatus(ctx)
 }
 
-func (client *Client) describePendingLevel(ctx context.Context) (string, error) {
+func (client *configClient) describePendingLevel(ctx context.Context) (string, error) {
 	// The map comes first, because the activation makes every node pending again.
 	clusterMap, err := client.cluster.SyncMap(ctx)
 	if err != nil {
 		return "", err
 	}
-	pendingIDs, err := callRoot(ctx, client, protection.ListPendingNodes, metadata.Empty{})
+	pendingIDs, err := callRoot(ctx, client.Conn, protection.ListPendingNodes, metadata.Empty{})
 	if err != nil {
 		return "", err
 	}
@@ -181,7 +181,7 @@ func (client *Client) describePendingLevel(ctx context.Context) (string, error) 
 }
 
 // watchRelease fails once the seeds have shown that this binary cannot administer their cluster.
-func (client *Client) watchRelease(ctx context.Context) error {
+func (client *Conn) watchRelease(ctx context.Context) error {
 	credentials := client.cluster.RPC.GetCredentials()
 	return mapclient.WatchRelease(ctx, credentials, func(ctx context.Context) error {
 		greeting := rpc.Greeting{Release: release.GetInfo()}

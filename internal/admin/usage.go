@@ -63,7 +63,7 @@ type CustomerUsage struct {
 }
 
 // GetUsage waits until every tablet has answered, unless query.AcceptsGap.
-func (client *Client) GetUsage(ctx context.Context, query UsageQuery) (*UsageReport, error) {
+func (client *customerClient) GetUsage(ctx context.Context, query UsageQuery) (*UsageReport, error) {
 	now, err := client.GetTime(ctx)
 	if err != nil {
 		return nil, err
@@ -72,7 +72,7 @@ func (client *Client) GetUsage(ctx context.Context, query UsageQuery) (*UsageRep
 		return nil, err
 	}
 	fetchDay := func(ctx context.Context, day usage.Day) ([]usage.DailyRecord, error) {
-		return callRoot(ctx, client, usage.GetActivity, usage.ActivityRequest{Day: day, Customer: query.Customer})
+		return callRoot(ctx, client.Conn, usage.GetActivity, usage.ActivityRequest{Day: day, Customer: query.Customer})
 	}
 	var builder *usageBuilder
 	var records []usage.DailyRecord
@@ -102,10 +102,10 @@ func (client *Client) GetUsage(ctx context.Context, query UsageQuery) (*UsageRep
 	return builder.finishReport(), nil
 }
 
-func (client *Client) fetchStorage(ctx context.Context, query UsageQuery) (storage usage.Storage, err error) {
+func (client *customerClient) fetchStorage(ctx context.Context, query UsageQuery) (storage usage.Storage, err error) {
 	request := usage.StorageRequest{Customer: query.Customer, AcceptsCached: query.AcceptsCached}
 	err = client.waitUntil(ctx, func() (pending string, err error) {
-		storage, err = callRoot(ctx, client, usage.GetStorage, request)
+		storage, err = callRoot(ctx, client.Conn, usage.GetStorage, request)
 		if query.AcceptsGap {
 			return "", err
 		}

@@ -30,7 +30,7 @@ func describeColdStart(clusterConfig cluster.Config, voterCount int) string {
 }
 
 // DescribeSeeds says how many absent servers a cold start tolerates if the seeds are all metadata servers.
-func (client *Client) DescribeSeeds(settings metadata.Settings) string {
+func (client *statusClient) DescribeSeeds(settings metadata.Settings) string {
 	clusterConfig := cluster.Config{Settings: settings}
 	return describeColdStart(clusterConfig, min(len(client.seeds), clusterConfig.GetFullVoterCount()))
 }
@@ -63,7 +63,7 @@ func describeMetadataDeficit(clusterMap *cluster.Map, plannedCount int) string {
 }
 
 // DescribeMetadataDeficit returns the warning of Status about metadata that tolerates fewer faults than data, or "".
-func (client *Client) DescribeMetadataDeficit(ctx context.Context) (string, error) {
+func (client *statusClient) DescribeMetadataDeficit(ctx context.Context) (string, error) {
 	clusterMap, err := client.cluster.SyncMap(ctx)
 	if err != nil {
 		return "", err
