@@ -11,7 +11,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/admin"
+	"restripe/internal/admin/customeradmin"
 )
 
 // clientScript runs the snippets of docs/guide/clients.md's clients with other keys.
@@ -30,7 +30,7 @@ func newClientScript(t *testing.T, cluster *testCluster, program string) clientS
 	return clientScript{newClientRun(cluster, clients[index], t.TempDir()), t}
 }
 
-func (script clientScript) useKey(key admin.KeyReport) {
+func (script clientScript) useKey(key customeradmin.KeyReport) {
 	script.environment = append(script.environment, "AWS_ACCESS_KEY_ID="+key.AccessKey,
 		"AWS_SECRET_ACCESS_KEY="+key.SecretKey)
 }
@@ -83,7 +83,7 @@ func checkImportedPrefixKey(cluster *testCluster, script clientScript) {
 	t, owner := script.t, script.key.gateways[0]
 	require.NoError(t, owner.MakeBucket(t.Context(), "aws", minio.MakeBucketOptions{}))
 	require.NoError(t, putText(t.Context(), owner, "aws", "other/key"))
-	imported := admin.KeyReport{AccessKey: "former-store.user", SecretKey: "test-only/secret+of=another-store"}
+	imported := customeradmin.KeyReport{AccessKey: "former-store.user", SecretKey: "test-only/secret+of=another-store"}
 	for _, expectedError := range []string{"", "already exists"} {
 		command := cluster.newAdminCommand("key", "import", "--customer", "aws", "--bucket", "aws", "--prefix", "team/")
 		command.Env = append(command.Environ(), "RESTRIPE_ACCESS_KEY="+imported.AccessKey,

@@ -13,7 +13,8 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/admin"
+	"restripe/internal/admin/certadmin"
+	"restripe/internal/admin/customeradmin"
 	"restripe/internal/base/certificate"
 	"restripe/internal/config"
 )
@@ -145,7 +146,7 @@ func checkGrantsAndRevocation(t *testing.T, cluster *testCluster, manager custom
 	waitForCode("InvalidAccessKeyId")
 	requireFailure(t, cluster.newAdminCommand("key", "grant", key.AccessKey, "--bucket", "*", "--rights", "all"), "is revoked")
 
-	keys := decodeJSON[[]admin.KeyReport](t, cluster.runAdminCommand("key", "list", "--customer", manager.Customer, "--json"))
+	keys := decodeJSON[[]customeradmin.KeyReport](t, cluster.runAdminCommand("key", "list", "--customer", manager.Customer, "--json"))
 	require.Len(t, keys, 2)
 	require.Equal(t, map[string][]string{"*": {"read", "write", "delete", "manage", "delete-version", "set-retention"}}, keys[0].Grants)
 	require.Equal(t, []bool{false, true}, []bool{keys[0].IsRevoked, keys[1].IsRevoked})
@@ -226,7 +227,7 @@ func checkAccessLog(t *testing.T, cluster *testCluster, key customerKey) {
 
 func checkRevokedDashboard(t *testing.T, cluster *testCluster) {
 	output := cluster.runAdminCommand("credentials", "issue", "viewer", "--role", "monitor", "--json")
-	configFile := decodeJSON[admin.IssueReport](t, output).ConfigFile
+	configFile := decodeJSON[certadmin.IssueReport](t, output).ConfigFile
 	dashboard := newCommand(t, nil, executable, "dashboard", "--listen", "127.0.0.1:0", "--config", configFile)
 	var stderr strings.Builder
 	dashboard.Stderr = &stderr

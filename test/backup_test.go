@@ -20,8 +20,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/zeebo/xxh3"
 
-	"restripe/internal/admin"
 	"restripe/internal/admin/backup"
+	"restripe/internal/admin/dataadmin"
+	"restripe/internal/admin/statusadmin"
 	"restripe/internal/config"
 	"restripe/internal/devtools/devcluster"
 	"restripe/internal/devtools/workload"
@@ -89,7 +90,7 @@ func (cluster *testCluster) replaceShards() {
 
 func (cluster *testCluster) requireUnreadable(expected []workload.Object) {
 	var keys, expectedKeys []string
-	for _, object := range decodeJSON[admin.DamageReport](cluster.t, cluster.runAdminCommand("object", "damaged", "--json")).Objects {
+	for _, object := range decodeJSON[dataadmin.DamageReport](cluster.t, cluster.runAdminCommand("object", "damaged", "--json")).Objects {
 		require.Equal(cluster.t, "unreadable", object.Condition, object.Key)
 		keys = append(keys, object.Key)
 	}
@@ -230,7 +231,7 @@ func (cluster *testCluster) addServer(role config.Role, portOffset int) (exits c
 		if len(exits) > 0 {
 			require.FailNow(t, "the node has exited", log.String())
 		}
-		return slices.ContainsFunc(cluster.getStatus().Nodes, func(node admin.NodeStatus) bool { return node.Name == settings.Name })
+		return slices.ContainsFunc(cluster.getStatus().Nodes, func(node statusadmin.NodeStatus) bool { return node.Name == settings.Name })
 	})
 	return exits, log
 }

@@ -17,7 +17,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/admin"
+	"restripe/internal/admin/customeradmin"
 	"restripe/internal/metadata"
 )
 
@@ -226,7 +226,7 @@ func testAdministratorBehind(t *testing.T, cluster skewedCluster) {
 	writeClockOffset(t, offsetPath, -10*oneYear)
 	environment := []string{"RESTRIPE_CONFIG=" + cluster.readManifest().AdminConfig, "CLOCK_OFFSET_FILE=" + offsetPath}
 	output := requireSuccess(t, newCommand(t, environment, getSkewedExecutable(t), "key", "create", "--customer", "skewed", "--json"))
-	require.WithinDuration(t, time.Now(), decodeJSON[admin.KeyReport](t, output).CreatedAt, timeTolerance)
+	require.WithinDuration(t, time.Now(), decodeJSON[customeradmin.KeyReport](t, output).CreatedAt, timeTolerance)
 }
 
 func testGatewayStartsAhead(t *testing.T, cluster skewedCluster) {

@@ -9,7 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/admin"
+	"restripe/internal/admin/nodeadmin"
+	"restripe/internal/admin/statusadmin"
+	"restripe/internal/admin/waveadmin"
 	"restripe/internal/devtools/workload"
 )
 
@@ -26,7 +28,7 @@ func startCohortCluster(t *testing.T) (*testCluster, []workload.Object) {
 	return cluster, objects
 }
 
-func (cluster *testCluster) waitForPolicy() admin.Status {
+func (cluster *testCluster) waitForPolicy() statusadmin.Status {
 	cluster.t.Helper()
 	cluster.waitUntilHealthy()
 	waitUntil(cluster.t, "every volume has its policy's profile", func() bool { return cluster.getStatus().LogicalBytesOffPolicy == 0 })
@@ -68,7 +70,7 @@ func TestRebalanceUndoesSharingByRepair(t *testing.T) {
 	require.Equal(t, before[1].LogicalBytes, status.LogicalBytesShared)
 	require.Equal(t, before[1].LogicalBytes, status.LogicalBytesOverridden)
 	require.Regexp(t, "(?s)shared by cohorts:.*Warning: .* in shared volumes", cluster.runAdminCommand("status"))
-	require.Zero(t, runNodeCommand[admin.RebalanceReport](cluster, "rebalance --cohort c1 --wait").PlannedBytes)
+	require.Zero(t, runNodeCommand[nodeadmin.RebalanceReport](cluster, "rebalance --cohort c1 --wait").PlannedBytes)
 
 	require.NoError(t, os.RemoveAll(cluster.getManifestNode("n29").Directory))
 	requireSuccess(t, cluster.newDevCommand("start-node", "n29"))
@@ -86,7 +88,7 @@ func TestBlockedWaveStopsAdviceOnlyForItsCohort(t *testing.T) {
 	cluster.putObjectsInBothCohorts(4, 3*mebibyte)
 	cluster.destroyShards("n26", "n27", "n28", "n29")
 	cluster.runAdminCommand("convert", "--to", "12+2", "--cohort", "c1")
-	waitUntil(t, "the wave is blocked", func() bool { return cluster.getConversion().State == admin.ConversionBlocked })
+	waitUntil(t, "the wave is blocked", func() bool { return cluster.getConversion().State == waveadmin.ConversionBlocked })
 	files := writeSyntheticDriveStats(t)
 	for _, name := range []string{"c0", "c1"} {
 		cluster.runAdminCommand("cohort", "import", "--model", "AGING="+name, files)
@@ -110,7 +112,7 @@ func (cluster *testCluster) restartWithConfigChange(name, oldText, newText strin
 }
 
 // waitForDueConversions returns after every conversion that may run has run, because a volume converts before it is scrubbed.
-func (cluster *testCluster) waitForDueConversions() admin.Status {
+func (cluster *testCluster) waitForDueConversions() statusadmin.Status {
 	cluster.t.Helper()
 	cluster.runAdminCommand("scrub", "--wait")
 	return cluster.getStatus()
@@ -156,7 +158,7 @@ func TestConversionOfOneCohortKeepsAnotherPaused(t *testing.T) {
 
 	cluster.runAdminCommand("convert", "--to", "6+3", "--cohort", "c1", "--wait", "--timeout", "2m")
 	require.Equal(t, sumSizes(objects), cluster.waitForDueConversions().LogicalBytesByProfile["6+3"])
-	require.Equal(t, admin.ConversionPaused, cluster.getConversion().State)
+	require.Equal(t, waveadmin.ConversionPaused, cluster.getConversion().State)
 	require.Contains(t, cluster.runAdminCommand("convert", "status"), "paused in c0, finished in c1")
 
 	cluster.requireCommandFailure("convert pause --cohort c2", `cohort "c2" does not exist`)
@@ -164,7 +166,7 @@ func TestConversionOfOneCohortKeepsAnotherPaused(t *testing.T) {
 	cluster.runAdminCommand("convert", "pause", "--cohort", "c1")
 	require.Equal(t, sumSizes(objects), cluster.waitForDueConversions().LogicalBytesByProfile["6+3"])
 	cluster.runAdminCommand("convert", "resume", "--cohort", "c0")
-	waitUntil(t, "the merge of c0 finishes", func() bool { return cluster.getConversion().State == admin.ConversionFinished })
+	waitUntil(t, "the merge of c0 finishes", func() bool { return cluster.getConversion().State == waveadmin.ConversionFinished })
 	require.Equal(t, narrowBytes, cluster.getStatus().LogicalBytesByProfile["12+3"])
 	cluster.verifyObjects(objects)
 }

@@ -10,7 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/admin"
+	"restripe/internal/admin/recoveryadmin"
+	"restripe/internal/admin/statusadmin"
 	"restripe/internal/config"
 	"restripe/internal/devtools/devcluster"
 	"restripe/internal/tablet"
@@ -39,7 +40,7 @@ func TestColdStartWithFiveOfEightServers(t *testing.T) {
 	requireFailure(t, c.newAdminCommand("node", "declare-lost", "--risk-losing-writes", c.metadataNames[0]), "HOST:PORT")
 	// The command learns of the other servers from its only seed that runs.
 	c.setAdminSeeds(c.metadataNames[:4]...)
-	report := decodeJSON[admin.LossReport](t, c.runAdminCommand(append([]string{"node", "declare-lost", "--risk-losing-writes", "--json"}, absent...)...))
+	report := decodeJSON[recoveryadmin.LossReport](t, c.runAdminCommand(append([]string{"node", "declare-lost", "--risk-losing-writes", "--json"}, absent...)...))
 	require.Equal(t, c.listAddresses(c.metadataNames[3:]), report.ReachedServers)
 	require.Equal(t, []tablet.ID{0, 1}, report.RecoveringTablets)
 	objects = append(objects, c.putObjects("declared/", 1)...)
@@ -65,7 +66,7 @@ func TestDrainOfOneOfEightServersLeavesSevenVoters(t *testing.T) {
 	objects := c.putObjects("objects/", 1)
 	drained := c.waitUntilUp().Tablets[0].Leader
 	c.runAdminCommand("node", "drain", "--wait", drained)
-	status := c.waitForStatus("the tablets have 7 voters", func(status admin.Status) bool { return hasVoterCount(status, 7) })
+	status := c.waitForStatus("the tablets have 7 voters", func(status statusadmin.Status) bool { return hasVoterCount(status, 7) })
 	require.Equal(t, 3, status.MinFaultTolerance)
 	require.Contains(t, strings.Join(status.Warnings, "\n"), voterWarning)
 	voters := status.Tablets[0].Members
@@ -77,12 +78,12 @@ func TestDrainOfOneOfEightServersLeavesSevenVoters(t *testing.T) {
 	c.killNodes(voters[:3]...)
 	c.verifyObjects(objects)
 	c.startNodes(voters[0])
-	c.waitForStatus("one voter recovers alone", func(status admin.Status) bool { return status.MinFaultTolerance == 1 })
+	c.waitForStatus("one voter recovers alone", func(status statusadmin.Status) bool { return status.MinFaultTolerance == 1 })
 	c.startNodes(voters[1:3]...)
 	c.runAdminCommand(append([]string{"node", "maintenance", "end", "--wait"}, voters[:3]...)...)
 
 	c.runAdminCommand("node", "drain", "--cancel", drained)
-	status = c.waitForStatus("the tablets have 8 voters", func(status admin.Status) bool { return hasVoterCount(status, 8) })
+	status = c.waitForStatus("the tablets have 8 voters", func(status statusadmin.Status) bool { return hasVoterCount(status, 8) })
 	require.Empty(t, status.Warnings)
 	c.verifyObjects(objects)
 }
@@ -93,7 +94,7 @@ func TestClusterOfFormat1GrowsToEightVoters(t *testing.T) {
 	cluster.extractFixture(stored)
 	cluster.startNodes()
 	cluster.waitForNodes()
-	var status admin.Status
+	var status statusadmin.Status
 	for _, voterCount := range []int{7, 8} {
 		cluster.addMetadataServers(voterCount - 1 - (len(cluster.nodes) - fixtureNodeCount))
 		waitUntil(t, fmt.Sprintf("every tablet has %d voters", voterCount), func() bool {
@@ -189,7 +190,7 @@ func TestColdStartReplacesFourEmptiedServersOfSixteen(t *testing.T) {
 	const serverCount = 16
 	c := startRoleCluster(t, serverCount, "1h")
 	c.runAdminCommand("settings", "--parity-slots", "4")
-	hasAllVoters := func(status admin.Status) bool {
+	hasAllVoters := func(status statusadmin.Status) bool {
 		return status.IsHealthy && status.OldMetadataDiskTolerance == 4 && status.ColdStartTolerance == 4
 	}
 	c.waitForStatus("every tablet has 16 voters", hasAllVoters)
@@ -238,7 +239,7 @@ func prepareRegressedMajority(t *testing.T) (c *roleCluster, holders, others []s
 	c.waitUntilRootFilesList(c.metadataNames, c.metadataNames)
 	c.copyDisks(stale...)
 	c.killNodes(lagging...)
-	c.waitForStatus("the root has a leader", func(admin.Status) bool { return true })
+	c.waitForStatus("the root has a leader", func(statusadmin.Status) bool { return true })
 	c.runAdminCommand("settings", "--repair-delay", "7h")
 	c.killAllNodes()
 	c.revertDisks(stale...)
@@ -262,6 +263,6 @@ func checkAdditionalServersReplaceNoVoter(t *testing.T, changeSeeds func(c *role
 	c.killAllNodes()
 	c.changeSeedAddresses(c.metadataNames)
 	c.startNodes(c.listNames()...)
-	c.waitForStatus("the root has a leader", func(admin.Status) bool { return true })
+	c.waitForStatus("the root has a leader", func(statusadmin.Status) bool { return true })
 	require.Contains(t, c.runAdminCommand("settings"), "7h")
 }

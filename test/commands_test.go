@@ -14,7 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/admin"
+	"restripe/internal/admin/waveadmin"
 	"restripe/internal/config"
 	"restripe/internal/devtools/workload"
 )
@@ -64,12 +64,12 @@ func TestAdminCommands(t *testing.T) {
 	objects := cluster.putObjects("objects/", mixedSizes)
 
 	plan := cluster.runConversion("12+3", "--dry-run")
-	require.Equal(t, admin.ConversionPlanned, plan.State)
+	require.Equal(t, waveadmin.ConversionPlanned, plan.State)
 	require.Equal(t, sumSizes(objects), plan.LogicalBytes)
 	require.Equal(t, sumSizes(objects), cluster.getStatus().LogicalBytesByProfile["6+3"], "a dry run changes nothing")
 
 	require.Contains(t, cluster.runAdminCommand("convert", "--to", "12+3", "--cohort", "c0", "--wait"), "full rewrite")
-	require.Equal(t, admin.ConversionFinished, decodeJSON[admin.ConversionReport](t, cluster.runAdminCommand("convert", "status", "--json")).State)
+	require.Equal(t, waveadmin.ConversionFinished, decodeJSON[waveadmin.ConversionReport](t, cluster.runAdminCommand("convert", "status", "--json")).State)
 	require.Zero(t, cluster.convertAndWait("12+3").LogicalBytes, "nothing has to change")
 
 	reencoded := cluster.runConversion("6+3", "--wait", "--reencode")

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/admin"
+	"restripe/internal/admin/waveadmin"
 	"restripe/internal/base/knownbug"
 	"restripe/internal/control/allocator"
 	"restripe/internal/devtools/devcluster"
@@ -131,7 +131,7 @@ type waveSamples struct {
 }
 
 // checkReport checks that the kernel counted at least the minimum, and at most the measured bytes plus control traffic.
-func (samples waveSamples) checkReport(t *testing.T, profile string, report admin.ConversionReport, hasDeviceCounters bool) {
+func (samples waveSamples) checkReport(t *testing.T, profile string, report waveadmin.ConversionReport, hasDeviceCounters bool) {
 	durationRatio := samples.waveEnd.time.Sub(samples.waveStart.time).Seconds() / samples.waveStart.time.Sub(samples.idleStart.time).Seconds()
 	checkCounter := func(name string, minimum, measured int64) {
 		backgroundBytes := int64(2 * durationRatio * float64(samples.waveStart.getIncrease(samples.idleStart, name)))
@@ -197,7 +197,7 @@ func TestSplitStaysWithinBoundThroughLeaderKillsAndPauses(t *testing.T) {
 		require.NoError(t, control.PauseNodes(paused))
 		time.Sleep(7 * time.Second)
 		require.NoError(t, control.ResumeNodes(paused))
-		require.Equal(t, admin.ConversionRunning, cluster.getConversion().State, "the split has ended before fault %d", index)
+		require.Equal(t, waveadmin.ConversionRunning, cluster.getConversion().State, "the split has ended before fault %d", index)
 		time.Sleep(2 * time.Second)
 	}
 	cluster.finishSplitWithinBound(objects)
@@ -211,7 +211,7 @@ func TestSplitStaysWithinBoundThroughARackLoss(t *testing.T) {
 	lostRack := nodes[len(nodes)-1].Rack
 	lost := slices.DeleteFunc(nodes, func(node devcluster.Node) bool { return node.Rack != lostRack })
 	require.NoError(t, cluster.openProcessControl().KillNodes(listNodeNames(lost)...))
-	require.Equal(t, admin.ConversionRunning, cluster.getConversion().State)
+	require.Equal(t, waveadmin.ConversionRunning, cluster.getConversion().State)
 	cluster.finishSplitWithinBound(objects)
 }
 

@@ -17,7 +17,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/admin"
+	"restripe/internal/admin/nodeadmin"
+	"restripe/internal/admin/statusadmin"
+	"restripe/internal/admin/waveadmin"
 	"restripe/internal/base/knownbug"
 	"restripe/internal/devtools/workload"
 	"restripe/internal/erasure"
@@ -109,7 +111,7 @@ func TestThrottledSplitCanBePausedCancelledAndReversed(t *testing.T) {
 
 		cluster.startSplit()
 		cluster.runAdminCommand("convert", "cancel")
-		require.Equal(t, admin.ConversionCancelled, cluster.getConversion().State)
+		require.Equal(t, waveadmin.ConversionCancelled, cluster.getConversion().State)
 		requireWideLayout()
 
 		cluster.startSplit()
@@ -120,13 +122,13 @@ func TestThrottledSplitCanBePausedCancelledAndReversed(t *testing.T) {
 		// The first interval lets the coordinator collect the last counters.
 		time.Sleep(time.Second)
 		paused := cluster.getConversion()
-		require.Equal(t, admin.ConversionPaused, paused.State)
+		require.Equal(t, waveadmin.ConversionPaused, paused.State)
 		cluster.verifyObjects(objects)
 		time.Sleep(time.Second)
 		require.Equal(t, paused.Measured, cluster.getConversion().Measured, "a paused wave moves no bytes")
 
 		cluster.runAdminCommand("convert", "resume")
-		waitUntil(t, "the split finishes", func() bool { return cluster.getConversion().State == admin.ConversionFinished })
+		waitUntil(t, "the split finishes", func() bool { return cluster.getConversion().State == waveadmin.ConversionFinished })
 		finished := cluster.getConversion()
 		t.Logf("with a pause: measured %+v, minimum %+v", finished.Measured, finished.Minimum)
 		require.LessOrEqual(t, finished.Measured.NetworkBytes, finished.Minimum.NetworkBytes*105/100, "a pause moves no byte twice")
@@ -190,7 +192,7 @@ func TestSplitThatDoesNotFitLeavesSpaceForClients(t *testing.T) {
 		assert.Regexp(t, `not enough free space: the conversion does not fit by [\d.]+ MiB`, stderr)
 		assert.Regexp(t, `node n\d+: .* needed, .* available, .* kept for clients; add or free`, stdout)
 		stdout, _, _ = captureOutput(cluster.newAdminCommand("convert", "--to", "6+3", "--all", "--dry-run", "--json"))
-		shortfalls := decodeJSON[admin.ConversionReport](t, stdout).SpaceShortfalls
+		shortfalls := decodeJSON[waveadmin.ConversionReport](t, stdout).SpaceShortfalls
 		assert.NotEmpty(t, shortfalls)
 		for _, shortfall := range shortfalls {
 			assert.Greater(t, shortfall.RequiredBytes, shortfall.AvailableBytes, shortfall.Node)
@@ -230,15 +232,15 @@ func formatWindow(t *testing.T, startTime time.Time, zone string) string {
 	return fmt.Sprintf("%s-%s %s", startTime.In(location).Format("15:04"), startTime.Add(2*time.Hour).In(location).Format("15:04"), zone)
 }
 
-func (cluster *testCluster) listWaves() []*admin.ConversionReport {
-	return decodeJSON[admin.ConversionHistory](cluster.t, cluster.runAdminCommand("convert", "history", "--json")).Waves
+func (cluster *testCluster) listWaves() []*waveadmin.ConversionReport {
+	return decodeJSON[waveadmin.ConversionHistory](cluster.t, cluster.runAdminCommand("convert", "history", "--json")).Waves
 }
 
 func TestConversionWindowAndHistory(t *testing.T) {
 	cluster := startCluster(t, "--profile", "12+3", "--tablets", "1", "--repair-delay", "1h")
 	objects := cluster.putObjects("rows/", slices.Repeat([]int64{12 * mebibyte}, 2))
 	cluster.waitUntilHealthy()
-	require.Equal(t, []*admin.ConversionReport{}, cluster.listWaves())
+	require.Equal(t, []*waveadmin.ConversionReport{}, cluster.listWaves())
 	requireFailure(t, cluster.newAdminCommand("settings", "--conversion-window", "nights"), "22:00-06:00")
 	require.Regexp(t, `After a rack loss: +no further node loss: without rack r\d`, cluster.runAdminCommand("status"))
 
@@ -247,23 +249,23 @@ func TestConversionWindowAndHistory(t *testing.T) {
 	require.Contains(t, cluster.runAdminCommand("settings", "--conversion-window", closed), closed)
 	require.Greater(t, cluster.runConversion("6+3", "--dry-run").WindowSeconds, (5 * time.Hour).Seconds())
 	started := cluster.runConversion("6+3")
-	require.Equal(t, admin.ConversionWaiting, started.State)
-	require.Equal(t, admin.ConversionWaiting, cluster.getConversion().State)
+	require.Equal(t, waveadmin.ConversionWaiting, started.State)
+	require.Equal(t, waveadmin.ConversionWaiting, cluster.getConversion().State)
 	require.True(t, opening.Equal(started.ResumesAt), started.ResumesAt)
 
 	// A drain, a scrub and the end of a pause all happen outside the window, and none of them starts the conversion.
 	name := cluster.findFullestNode()
-	plan := decodeJSON[admin.DrainPlan](t, cluster.runAdminCommand("node", "drain", name, "--dry-run", "--json"))
+	plan := decodeJSON[nodeadmin.DrainPlan](t, cluster.runAdminCommand("node", "drain", name, "--dry-run", "--json"))
 	require.True(t, plan.IsPossible && plan.StoredBytes > 0 && plan.DurationSeconds > 0, "%+v", plan)
 	require.GreaterOrEqual(t, plan.CopiedBytesByCohort["c0"], plan.StoredBytes)
 	requireFailure(t, cluster.newAdminCommand("node", "drain", "--rack", "r0,r1,r2,r3", "--dry-run"), "the drain is refused")
-	require.False(t, slices.ContainsFunc(cluster.getStatus().Nodes, func(node admin.NodeStatus) bool { return node.IsDraining }))
+	require.False(t, slices.ContainsFunc(cluster.getStatus().Nodes, func(node statusadmin.NodeStatus) bool { return node.IsDraining }))
 	cluster.runAdminCommand("node", "drain", name, "--wait")
 	cluster.runAdminCommand("convert", "pause")
-	require.Equal(t, admin.ConversionPaused, cluster.getConversion().State)
+	require.Equal(t, waveadmin.ConversionPaused, cluster.getConversion().State)
 	cluster.runAdminCommand("convert", "resume")
 	cluster.runAdminCommand("scrub", "--wait")
-	waitUntil(t, "the wave waits", func() bool { return cluster.getConversion().State == admin.ConversionWaiting })
+	waitUntil(t, "the wave waits", func() bool { return cluster.getConversion().State == waveadmin.ConversionWaiting })
 	require.Zero(t, cluster.getConversion().Measured)
 	require.Equal(t, map[string]int64{"12+3": sumSizes(objects)}, cluster.getStatus().LogicalBytesByProfile)
 
@@ -271,7 +273,7 @@ func TestConversionWindowAndHistory(t *testing.T) {
 	cluster.runConversion("4+3")
 	cluster.runAdminCommand("convert", "pause")
 	cluster.runAdminCommand("settings", "--conversion-window", formatWindow(t, time.Now().Add(-time.Hour), "Asia/Kolkata"))
-	require.Equal(t, admin.ConversionPaused, cluster.getConversion().State)
+	require.Equal(t, waveadmin.ConversionPaused, cluster.getConversion().State)
 	split := cluster.convertAndWait("6+3")
 	require.Contains(t, cluster.runAdminCommand("settings", "--conversion-window", "always"), "always")
 	cluster.runAdminCommand("node", "drain", name, "--cancel")
@@ -298,9 +300,9 @@ func TestConversionWindowAndHistory(t *testing.T) {
 
 // findFullestNode returns the name of the node with the most bytes in shards, gateways excepted.
 func (cluster *testCluster) findFullestNode() string {
-	nodes := decodeJSON[admin.NodeReport](cluster.t, cluster.runAdminCommand("node", "list", "--json")).Nodes
-	nodes = slices.DeleteFunc(nodes, func(node admin.NodeEntry) bool { return slices.Contains(node.Roles, "gateway") })
-	return slices.MaxFunc(nodes, func(a, b admin.NodeEntry) int { return int(a.StoredBytes - b.StoredBytes) }).Name
+	nodes := decodeJSON[nodeadmin.NodeReport](cluster.t, cluster.runAdminCommand("node", "list", "--json")).Nodes
+	nodes = slices.DeleteFunc(nodes, func(node nodeadmin.NodeEntry) bool { return slices.Contains(node.Roles, "gateway") })
+	return slices.MaxFunc(nodes, func(a, b nodeadmin.NodeEntry) int { return int(a.StoredBytes - b.StoredBytes) }).Name
 }
 
 // The batches in flight need about 10 s at a cap of 250 KB/s, and over a minute at a tenth of that.
@@ -314,7 +316,7 @@ func TestPauseUnderALowCapEndsWithinItsDefaultTimeout(t *testing.T) {
 		require.Contains(t, stderr, "timeout after 30s")
 		violation = errors.New(stderr)
 	}
-	require.Equal(t, admin.ConversionPaused, cluster.getConversion().State)
+	require.Equal(t, waveadmin.ConversionPaused, cluster.getConversion().State)
 	cluster.verifyObjects(objects)
 	knownbug.ExpectFailure(t, "K41", violation)
 }
@@ -404,7 +406,7 @@ func TestVerifiedMergeRepairsFourBadBlocksInOneRow(t *testing.T) {
 		volumeCount := int64(cluster.runConversion("12+3", "--verify").RemainingVolumeCount)
 		requireSuccess(t, cluster.newDevCommand("down"))
 		requireSuccess(t, cluster.newUpCommand("--detach"))
-		waitUntil(t, "the merge finishes", func() bool { return cluster.getConversion().State == admin.ConversionFinished })
+		waitUntil(t, "the merge finishes", func() bool { return cluster.getConversion().State == waveadmin.ConversionFinished })
 		report := cluster.getConversion()
 		require.GreaterOrEqual(t, report.Scrub.DiskReadBytes, sumSizes(objects))
 		require.LessOrEqual(t, report.Measured.DiskReadBytes, report.Minimum.DiskReadBytes*105/100+volumeCount*volumeOverheadBytes)

@@ -18,7 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"restripe/internal/admin"
+	"restripe/internal/admin/customeradmin"
 	"restripe/internal/metadata"
 )
 
@@ -73,7 +73,7 @@ func checkUsage(t *testing.T, cluster *testCluster) {
 		require.NoError(t, body.Close())
 	}
 
-	var report *admin.CustomerUsage
+	var report *customeradmin.CustomerUsage
 	waitUntil(t, "the gateways have reported, and byte-hours have accrued", func() bool {
 		report = getCustomerUsage(t, cluster.runAdminCommand, "billed")
 		return report.RequestCount >= 12 && report.Buckets[0].ByteHours > 0
@@ -192,10 +192,10 @@ func checkSuspensionAndPurge(t *testing.T, cluster *testCluster) {
 	output, message, err := captureOutput(cluster.newAdminCommand("customer", "purge", "departed", "--json"))
 	require.Error(t, err)
 	require.Contains(t, message, "stays suspended")
-	report := decodeJSON[admin.PurgeReport](t, output)
-	require.Equal(t, admin.PurgeReport{
+	report := decodeJSON[customeradmin.PurgeReport](t, output)
+	require.Equal(t, customeradmin.PurgeReport{
 		Customer: "departed", DeletedBucketCount: 1, DeletedVersionCount: 1202, DeletedBytes: 6, AbortedUploadCount: 1,
-		LockedBuckets: []admin.LockedBucket{{
+		LockedBuckets: []customeradmin.LockedBucket{{
 			Name: "departed-locked", VersionCount: 1, LogicalBytes: 50,
 			Example: "held: the version is protected by an Object Lock legal hold",
 		}},

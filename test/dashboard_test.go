@@ -18,9 +18,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/admin"
 	"restripe/internal/admin/dashboard"
 	"restripe/internal/admin/dashboard/dashboardtest"
+	"restripe/internal/admin/statusadmin"
+	"restripe/internal/admin/waveadmin"
 	"restripe/internal/base/timewindow"
 	"restripe/internal/control/reporting"
 	"restripe/internal/devtools/workload"
@@ -114,8 +115,8 @@ func TestDashboardShowsEarlierWavesAndTheWindow(t *testing.T) {
 	chromiumPath := findChromium(t)
 	acquireClusterSlot(t)
 	source, startedAt := dashboardtest.NewSource(40, 5), time.Date(2027, 1, 9, 22, 0, 0, 0, time.UTC)
-	for index, state := range []string{admin.ConversionWaiting, admin.ConversionFinished, admin.ConversionSuperseded} {
-		source.Waves = append(source.Waves, &admin.ConversionReport{
+	for index, state := range []string{waveadmin.ConversionWaiting, waveadmin.ConversionFinished, waveadmin.ConversionSuperseded} {
+		source.Waves = append(source.Waves, &waveadmin.ConversionReport{
 			WaveID: uint64(3 - index), State: state, StartedAt: startedAt.AddDate(0, -index, 0), DurationSeconds: 7200,
 			Targets: map[string]erasure.Profile{"old": {DataCount: 12, ParityCount: 4}}, Blocked: []reporting.BlockedVolume{},
 		})
@@ -124,7 +125,7 @@ func TestDashboardShowsEarlierWavesAndTheWindow(t *testing.T) {
 	latest.Window, latest.ResumesAt = timewindow.Window{StartMinute: 22 * 60, EndMinute: 6 * 60}, startedAt.AddDate(0, 0, 1)
 	source.Status.Conversion = latest
 	source.Status.Outages, source.Status.Problems = []string{"writes are refused"}, []string{"rack rack0 is down", "9 volumes await repair"}
-	source.Status.RackLoss = &admin.RackLossStatus{WorstRack: "rack2", LogicalBytesWithoutParity: 1 << 50}
+	source.Status.RackLoss = &statusadmin.RackLossStatus{WorstRack: "rack2", LogicalBytesWithoutParity: 1 << 50}
 	monitor := dashboard.NewMonitor(source, time.Second)
 	go monitor.PollUntilDone(t.Context())
 	server := httptest.NewServer(dashboard.NewHandler(monitor, token))
@@ -223,9 +224,9 @@ func TestDashboardMarksUnknownStateAndIncompleteTotals(t *testing.T) {
 
 // runOutageScenarios requires that status and the metrics agree in each state, and passes the expected text of the page to checkPage.
 func runOutageScenarios(c *roleCluster, process dashboardProcess, checkPage func(pattern string)) {
-	requireState := func(downCount, tolerance int, outage, pattern string, metrics ...string) admin.Status {
-		status := c.waitForStatus(fmt.Sprintf("%d nodes are down with tolerance %d", downCount, tolerance), func(status admin.Status) bool {
-			downNodes := slices.DeleteFunc(slices.Clone(status.Nodes), func(node admin.NodeStatus) bool { return node.State == "up" })
+	requireState := func(downCount, tolerance int, outage, pattern string, metrics ...string) statusadmin.Status {
+		status := c.waitForStatus(fmt.Sprintf("%d nodes are down with tolerance %d", downCount, tolerance), func(status statusadmin.Status) bool {
+			downNodes := slices.DeleteFunc(slices.Clone(status.Nodes), func(node statusadmin.NodeStatus) bool { return node.State == "up" })
 			return len(downNodes) == downCount && status.MinFaultTolerance == tolerance
 		})
 		require.Contains(c.t, strings.Join(status.Outages, "\n"), outage)

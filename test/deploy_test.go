@@ -18,7 +18,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/admin"
+	"restripe/internal/admin/nodeadmin"
+	"restripe/internal/admin/statusadmin"
 )
 
 // TestDeployment follows "Deploy on separate hosts" in docs/guide/install.md, with loopback addresses as the hosts.
@@ -43,7 +44,7 @@ func TestDeployment(t *testing.T) {
 	waitForNodes := func(nodeCount int) {
 		waitUntil(t, "all nodes are registered", func() bool {
 			stdout, _, err := captureOutput(newCommand(t, environment, executable, "status", "--json"))
-			return err == nil && len(decodeJSON[admin.Status](t, stdout).Nodes) == nodeCount
+			return err == nil && len(decodeJSON[statusadmin.Status](t, stdout).Nodes) == nodeCount
 		})
 		requireSuccess(t, newCommand(t, environment, executable, "wait", "healthy"))
 	}
@@ -76,7 +77,7 @@ func TestDeployment(t *testing.T) {
 	waitForNodes(15)
 	waitUntil(t, "the 60 replicas are spread evenly over 15 servers", func() bool {
 		replicaCounts, total := map[string]int{}, 0
-		for _, tablet := range decodeJSON[admin.Status](t, requireSuccess(t, newCommand(t, environment, executable, "status", "--json"))).Tablets {
+		for _, tablet := range decodeJSON[statusadmin.Status](t, requireSuccess(t, newCommand(t, environment, executable, "status", "--json"))).Tablets {
 			for _, member := range tablet.Members {
 				replicaCounts[member]++
 				total++
@@ -187,10 +188,10 @@ func TestDeployedNodesUseTheirMetadataDisksAndCohorts(t *testing.T) {
 	output := runCommand("init", "--tablets", "1")
 	_, err := fmt.Sscanf(output, "RESTRIPE_ACCESS_KEY=%s\nRESTRIPE_SECRET_KEY=%s\n", &accessKey, &secretKey)
 	require.NoError(t, err)
-	var nodes []admin.NodeEntry
+	var nodes []nodeadmin.NodeEntry
 	waitUntil(t, "all nodes are registered", func() bool {
 		runCommand("wait", "healthy")
-		nodes = decodeJSON[admin.NodeReport](t, runCommand("node", "list", "--json")).Nodes
+		nodes = decodeJSON[nodeadmin.NodeReport](t, runCommand("node", "list", "--json")).Nodes
 		return len(nodes) == len(listPaths("*.yaml"))
 	})
 	counts := map[string]int{}

@@ -12,7 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/admin"
+	"restripe/internal/admin/statusadmin"
 	"restripe/internal/config"
 	"restripe/internal/devtools/workload"
 )
@@ -218,8 +218,8 @@ func TestCopiedDirectoryReplacesOnlyAStoppedNode(t *testing.T) {
 		copied.Address = fmt.Sprint("127.0.0.1:", basePort+reservedPortCount-1-index)
 		require.NoError(t, config.WriteFile(c.getPath(copyName, ".yaml"), copied))
 		waitForAddress := func(address string) {
-			c.waitForStatus("a healthy cluster has a node at "+address, func(status admin.Status) bool {
-				return status.IsHealthy && slices.ContainsFunc(status.Nodes, func(node admin.NodeStatus) bool { return node.Address == address })
+			c.waitForStatus("a healthy cluster has a node at "+address, func(status statusadmin.Status) bool {
+				return status.IsHealthy && slices.ContainsFunc(status.Nodes, func(node statusadmin.NodeStatus) bool { return node.Address == address })
 			})
 		}
 

@@ -18,8 +18,8 @@ import (
 	"github.com/minio/minio-go/v7/pkg/sse"
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/admin"
 	"restripe/internal/admin/backup"
+	"restripe/internal/admin/keyadmin"
 	"restripe/internal/base/keyring"
 	"restripe/internal/config"
 )
@@ -309,7 +309,7 @@ func (run *encryptionRun) checkRotation(firstBackup string, modes []encryptionMo
 	requireFailure(t, run.newAdminCommand("encryption", "activate"),
 		fmt.Sprintf("master key %s is missing", masters[0]))
 	require.NoError(t, config.WriteMasterKeys(run.masterKeyPath, masters))
-	status := decodeJSON[admin.EncryptionStatus](t, run.runAdminCommand("encryption", "activate", "--json"))
+	status := decodeJSON[keyadmin.EncryptionStatus](t, run.runAdminCommand("encryption", "activate", "--json"))
 	require.Equal(t, masters[1].Fingerprint, status.MasterKey)
 	require.NoError(t, config.WriteMasterKeys(run.masterKeyPath, masters[1:]))
 	for _, mode := range modes {
@@ -377,7 +377,7 @@ func (run *encryptionRun) checkLostMasterKey() {
 	replacement, err := keyring.ReadMasterKeys(run.masterKeyPath)
 	require.NoError(t, err)
 	require.NoError(t, config.WriteMasterKeys(run.masterKeyPath, append(lost, replacement...)))
-	require.Empty(t, decodeJSON[admin.EncryptionStatus](t,
+	require.Empty(t, decodeJSON[keyadmin.EncryptionStatus](t,
 		run.runAdminCommand("encryption", "activate", "--json")).LostMasterKeys)
 	run.verifyEncryptedObjects()
 }

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/admin"
+	"restripe/internal/admin/waveadmin"
 	"restripe/internal/devtools/workload"
 )
 
@@ -28,7 +28,7 @@ func TestMergeAndSplitUnderTrafficSurviveRackLoss(t *testing.T) {
 		expectedPutCount := traffic.GetReport().PutCount + addedPutCount
 		waitUntil(t, "the traffic has written objects", func() bool { return traffic.GetReport().PutCount >= expectedPutCount })
 	}
-	runWave := func(profile string, duringWave func()) admin.ConversionReport {
+	runWave := func(profile string, duringWave func()) waveadmin.ConversionReport {
 		volumeCount := cluster.runConversion(profile, "--dry-run").RemainingVolumeCount
 		duringWave()
 		report := cluster.convertAndWait(profile)
@@ -55,7 +55,7 @@ func TestMergeAndSplitUnderTrafficSurviveRackLoss(t *testing.T) {
 		cluster.startSplit()
 		cluster.killRackNodes("r5")
 		waitForTraffic()
-		require.NotEqual(t, admin.ConversionFinished, cluster.getConversion().State)
+		require.NotEqual(t, waveadmin.ConversionFinished, cluster.getConversion().State)
 		cluster.runAdminCommand("settings", "--conversion-cap", "10%")
 	})
 	// The minimum is 8 chunks per row of 12. The traffic's objects add little to it.

@@ -11,7 +11,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/admin"
+	"restripe/internal/admin/statusadmin"
+	"restripe/internal/admin/waveadmin"
 	"restripe/internal/devtools/devcluster"
 	"restripe/internal/devtools/workload"
 	"restripe/internal/erasure"
@@ -56,7 +57,7 @@ func TestMergeFinishesWhileGatewayAddsNarrowVolumes(t *testing.T) {
 	t.Cleanup(traffic.StopWorkers)
 	run.injectNetworkFault(0, linkCuts[0], gateways, peers, func() {
 		waitUntil(t, "the gateway counts as down", func() bool {
-			return slices.ContainsFunc(run.getStatus().Nodes, func(node admin.NodeStatus) bool { return node.Name == gateways[0].Name && node.State != "up" })
+			return slices.ContainsFunc(run.getStatus().Nodes, func(node statusadmin.NodeStatus) bool { return node.Name == gateways[0].Name && node.State != "up" })
 		})
 		run.convertAndWait("12+3")
 		require.GreaterOrEqual(t, run.getStatus().LogicalBytesByProfile["12+3"], sumSizes(run.objects))
@@ -169,7 +170,7 @@ func TestConversionFinishesAlthoughTheLeaderCannotReachANode(t *testing.T) {
 	run.network.setBlockedFlows(listAllFlows(tablets[1].Leader, names[0]))
 	run.runConversion("6+3")
 	waitUntil(t, "the conversion has finished", func() bool {
-		return decodeJSON[admin.ConversionReport](t, run.runAdminCommand("convert", "status", "--json")).State == admin.ConversionFinished
+		return decodeJSON[waveadmin.ConversionReport](t, run.runAdminCommand("convert", "status", "--json")).State == waveadmin.ConversionFinished
 	})
 	run.verifyObjects(run.objects)
 }

@@ -10,7 +10,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/admin"
+	"restripe/internal/admin/statusadmin"
+	"restripe/internal/admin/waveadmin"
 	"restripe/internal/base/topology"
 	"restripe/internal/config"
 	"restripe/internal/control/coordinator/liveness"
@@ -166,7 +167,7 @@ func (cluster *testCluster) killLeaders() {
 	})
 	require.NoError(cluster.t, cluster.openProcessControl().KillNodes(leaders...))
 	waitUntil(cluster.t, "other nodes lead", func() bool {
-		return !slices.ContainsFunc(cluster.getStatus().Tablets, func(tablet admin.TabletStatus) bool {
+		return !slices.ContainsFunc(cluster.getStatus().Tablets, func(tablet statusadmin.TabletStatus) bool {
 			return tablet.Leader == "" || slices.Contains(leaders, tablet.Leader)
 		})
 	})
@@ -185,7 +186,7 @@ func TestWaveStateAndDeletesSurviveFailover(t *testing.T) {
 	waveID := cluster.getConversion().WaveID
 	cluster.killLeaders()
 	paused := cluster.getConversion()
-	require.Equal(t, admin.ConversionPaused, paused.State)
+	require.Equal(t, waveadmin.ConversionPaused, paused.State)
 	require.Equal(t, waveID, paused.WaveID)
 	status := cluster.getStatus()
 	require.Positive(t, status.LogicalBytesOffPolicy)
@@ -193,7 +194,7 @@ func TestWaveStateAndDeletesSurviveFailover(t *testing.T) {
 
 	cluster.runAdminCommand("convert", "cancel")
 	cluster.killLeaders()
-	require.Equal(t, admin.ConversionCancelled, cluster.getConversion().State)
+	require.Equal(t, waveadmin.ConversionCancelled, cluster.getConversion().State)
 
 	// The cancelled wave must not block the next, which has built parity for rows that are then deleted.
 	cluster.startSplit()

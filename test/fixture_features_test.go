@@ -20,7 +20,8 @@ import (
 	"github.com/minio/minio-go/v7/pkg/tags"
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/admin"
+	"restripe/internal/admin/customeradmin"
+	"restripe/internal/admin/waveadmin"
 	"restripe/internal/cluster/usage"
 	"restripe/internal/config"
 	"restripe/internal/control/ranges/rangestest"
@@ -172,14 +173,14 @@ func describeFeatureBuckets(t *testing.T, client *minio.Core) (lines []string) {
 	return lines
 }
 
-func (cluster *fixtureCluster) getFeatureUsage(day time.Time) *admin.CustomerUsage {
+func (cluster *fixtureCluster) getFeatureUsage(day time.Time) *customeradmin.CustomerUsage {
 	date := day.Format(time.DateOnly)
 	output := cluster.runAdminCommand("usage", "--customer", featureCustomer, "--from", date, "--to", date, "--json", "--timeout", "3m")
-	return decodeJSON[admin.UsageReport](cluster.t, output).Customers[0]
+	return decodeJSON[customeradmin.UsageReport](cluster.t, output).Customers[0]
 }
 
 // describeWrites omits the counters that the reads of a verification raise.
-func describeWrites(report *admin.CustomerUsage) string {
+func describeWrites(report *customeradmin.CustomerUsage) string {
 	return fmt.Sprintf("%d write requests with %d bytes", report.WriteRequestCount, report.IngressBytes)
 }
 
@@ -210,7 +211,7 @@ func (cluster *fixtureCluster) recordFeatures(features *fixtureFeatures) {
 	// The figures of the paused wave still change.
 	waves := decodeJSON[struct{ Waves []map[string]any }](t, cluster.runCommandLine("convert history --json")).Waves
 	require.Len(t, waves, 2)
-	require.Equal(t, admin.ConversionFinished, waves[1]["state"])
+	require.Equal(t, waveadmin.ConversionFinished, waves[1]["state"])
 	recordReport("convert history", map[string]any{"waves": waves[1:]})
 }
 

@@ -15,7 +15,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/lifecycle"
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/admin"
+	"restripe/internal/admin/dataadmin"
 	"restripe/internal/shard"
 	"restripe/internal/storage/shardstore"
 )
@@ -93,7 +93,7 @@ func (cluster *fixtureCluster) packFixture(stored fixture) {
 			continue
 		}
 		output := cluster.runAdminCommand("object", "locate", version.Bucket, version.Key, "--version", version.VersionID, "--json")
-		for _, row := range decodeJSON[admin.ObjectLocation](t, output).Rows {
+		for _, row := range decodeJSON[dataadmin.ObjectLocation](t, output).Rows {
 			if row.Length <= mebibyte {
 				require.True(t, strings.HasSuffix(row.Volume, shard.PackedSuffix), "key %s has %d bytes in volume %s", version.Key, row.Length, row.Volume)
 				smallRowCount++

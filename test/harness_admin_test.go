@@ -13,8 +13,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/admin"
 	"restripe/internal/admin/backup"
+	"restripe/internal/admin/dataadmin"
+	"restripe/internal/admin/nodeadmin"
+	"restripe/internal/admin/waveadmin"
 	clustermap "restripe/internal/cluster"
 	"restripe/internal/cluster/mapclient"
 	"restripe/internal/config"
@@ -25,9 +27,9 @@ import (
 	"restripe/internal/shard"
 )
 
-func (cluster *testCluster) getConversion() admin.ConversionReport {
+func (cluster *testCluster) getConversion() waveadmin.ConversionReport {
 	cluster.t.Helper()
-	return decodeJSON[admin.ConversionReport](cluster.t, cluster.runAdminCommand("convert", "status", "--json"))
+	return decodeJSON[waveadmin.ConversionReport](cluster.t, cluster.runAdminCommand("convert", "status", "--json"))
 }
 
 // startSplit returns once a split to 6+3 has moved bytes and is still running.
@@ -35,7 +37,7 @@ func (cluster *testCluster) startSplit() {
 	cluster.t.Helper()
 	cluster.runConversion("6+3")
 	waitUntil(cluster.t, "the split moves bytes", func() bool { return cluster.getConversion().Measured.NetworkBytes > mebibyte })
-	require.Equal(cluster.t, admin.ConversionRunning, cluster.getConversion().State)
+	require.Equal(cluster.t, waveadmin.ConversionRunning, cluster.getConversion().State)
 }
 
 // addFourthParitySlot returns when the metadata tolerates 4 faults of any kind.
@@ -47,9 +49,9 @@ func (cluster *testCluster) addFourthParitySlot() {
 	})
 }
 
-func (cluster *testCluster) listCohorts() []admin.Cohort {
+func (cluster *testCluster) listCohorts() []waveadmin.Cohort {
 	cluster.t.Helper()
-	return decodeJSON[admin.AdviceReport](cluster.t, cluster.runAdminCommand("cohort", "list", "--json")).Cohorts
+	return decodeJSON[waveadmin.AdviceReport](cluster.t, cluster.runAdminCommand("cohort", "list", "--json")).Cohorts
 }
 
 // putObjectsInBothCohorts uploads objectCount objects, and then more until both cohorts hold data.
@@ -93,9 +95,9 @@ func (cluster *testCluster) requireCommandFailure(commandLine, expectedMessage s
 	requireFailure(cluster.t, cluster.newAdminCommand(strings.Fields(commandLine)...), expectedMessage)
 }
 
-func (cluster *testCluster) getNodeEntry(name string) admin.NodeEntry {
+func (cluster *testCluster) getNodeEntry(name string) nodeadmin.NodeEntry {
 	cluster.t.Helper()
-	return runNodeCommand[admin.NodeReport](cluster, "list "+name).Nodes[0]
+	return runNodeCommand[nodeadmin.NodeReport](cluster, "list "+name).Nodes[0]
 }
 
 func (cluster *testCluster) getManifestNode(name string) devcluster.Node {
@@ -103,9 +105,9 @@ func (cluster *testCluster) getManifestNode(name string) devcluster.Node {
 	return nodes[slices.IndexFunc(nodes, func(node devcluster.Node) bool { return node.Name == name })]
 }
 
-func (cluster *testCluster) locateObject(key string) admin.ObjectLocation {
+func (cluster *testCluster) locateObject(key string) dataadmin.ObjectLocation {
 	cluster.t.Helper()
-	return decodeJSON[admin.ObjectLocation](cluster.t, cluster.runAdminCommand("object", "locate", bucketName, key, "--json"))
+	return decodeJSON[dataadmin.ObjectLocation](cluster.t, cluster.runAdminCommand("object", "locate", bucketName, key, "--json"))
 }
 
 // newClusterClient returns a client with the administrator's credentials.

@@ -14,7 +14,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/admin"
+	"restripe/internal/admin/statusadmin"
+	"restripe/internal/admin/waveadmin"
 	"restripe/internal/control/ranges/rangestest"
 	"restripe/internal/devtools/devcluster"
 	"restripe/internal/devtools/workload"
@@ -135,9 +136,9 @@ func (cluster *testCluster) runAdminCommand(arguments ...string) string {
 	return requireSuccess(cluster.t, cluster.newAdminCommand(arguments...))
 }
 
-func (cluster *testCluster) getStatus() admin.Status {
+func (cluster *testCluster) getStatus() statusadmin.Status {
 	cluster.t.Helper()
-	return decodeJSON[admin.Status](cluster.t, cluster.runAdminCommand("status", "--json"))
+	return decodeJSON[statusadmin.Status](cluster.t, cluster.runAdminCommand("status", "--json"))
 }
 
 func (cluster *testCluster) waitUntilHealthy() {
@@ -146,17 +147,17 @@ func (cluster *testCluster) waitUntilHealthy() {
 }
 
 // runConversion runs `convert --all --json` with flags.
-func (cluster *testCluster) runConversion(profile string, flags ...string) admin.ConversionReport {
+func (cluster *testCluster) runConversion(profile string, flags ...string) waveadmin.ConversionReport {
 	cluster.t.Helper()
 	output := cluster.runAdminCommand(append([]string{"convert", "--to", profile, "--all", "--json"}, flags...)...)
-	return decodeJSON[admin.ConversionReport](cluster.t, output)
+	return decodeJSON[waveadmin.ConversionReport](cluster.t, output)
 }
 
 // convertAndWait converts all cohorts to profile.
-func (cluster *testCluster) convertAndWait(profile string) admin.ConversionReport {
+func (cluster *testCluster) convertAndWait(profile string) waveadmin.ConversionReport {
 	cluster.t.Helper()
 	report := cluster.runConversion(profile, "--wait")
-	require.Equal(cluster.t, admin.ConversionFinished, report.State)
+	require.Equal(cluster.t, waveadmin.ConversionFinished, report.State)
 	return report
 }
 

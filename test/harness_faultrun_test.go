@@ -14,7 +14,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/admin"
+	"restripe/internal/admin/statusadmin"
+	"restripe/internal/admin/waveadmin"
 	"restripe/internal/devtools/devcluster"
 	"restripe/internal/devtools/workload"
 	"restripe/internal/erasure"
@@ -85,7 +86,7 @@ func (run *faultRun) waitUntilRebuilt(faultyNodes []devcluster.Node) {
 	}
 	waitUntil(run.t, "the shards are rebuilt", func() bool {
 		status := run.getStatus()
-		isUp := func(node admin.NodeStatus) bool {
+		isUp := func(node statusadmin.NodeStatus) bool {
 			return node.State == "up" && slices.Contains(listNodeNames(faultyNodes), node.Name)
 		}
 		return !slices.ContainsFunc(status.Nodes, isUp) && status.StaleTabletCount == 0 && status.RepairVolumeCount == 0
@@ -255,7 +256,7 @@ func (run *faultRun) startWave(roundIndex int, profile string) {
 	run.runConversion(profile)
 	time.Sleep(time.Duration(run.random.Int64N(int64(400 * time.Millisecond))))
 	waveState := run.getConversion().State
-	if waveState == admin.ConversionRunning {
+	if waveState == waveadmin.ConversionRunning {
 		run.interruptedWaveCount++
 	}
 	run.logEvent("the wave is %s", waveState)

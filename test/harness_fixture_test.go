@@ -21,8 +21,8 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/admin"
 	"restripe/internal/admin/backup"
+	"restripe/internal/admin/statusadmin"
 	"restripe/internal/base/certificate"
 	"restripe/internal/base/topology"
 	"restripe/internal/config"
@@ -124,11 +124,11 @@ func (cluster *fixtureCluster) runAdminCommand(arguments ...string) string {
 }
 
 // waitForNodes waits until the cluster is healthy with all nodes at their present addresses.
-func (cluster *fixtureCluster) waitForNodes() (status admin.Status) {
+func (cluster *fixtureCluster) waitForNodes() (status statusadmin.Status) {
 	waitUntil(cluster.t, "all nodes are up", func() bool {
 		cluster.runAdminCommand("wait", "healthy")
-		status = decodeJSON[admin.Status](cluster.t, cluster.runAdminCommand("status", "--json"))
-		return status.IsHealthy && slices.EqualFunc(status.Nodes, cluster.nodes, func(actual admin.NodeStatus, expected config.Server) bool {
+		status = decodeJSON[statusadmin.Status](cluster.t, cluster.runAdminCommand("status", "--json"))
+		return status.IsHealthy && slices.EqualFunc(status.Nodes, cluster.nodes, func(actual statusadmin.NodeStatus, expected config.Server) bool {
 			return actual.State == "up" && actual.Address == expected.Address
 		})
 	})

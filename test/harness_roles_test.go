@@ -14,7 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/admin"
+	"restripe/internal/admin/statusadmin"
 	"restripe/internal/config"
 	"restripe/internal/devtools/devcluster"
 	"restripe/internal/devtools/workload"
@@ -206,12 +206,12 @@ func (c *roleCluster) runAdminCommand(arguments ...string) string {
 }
 
 // waitForStatus returns the first status that isExpected accepts. It outlasts an outage.
-func (c *roleCluster) waitForStatus(description string, isExpected func(admin.Status) bool) (status admin.Status) {
+func (c *roleCluster) waitForStatus(description string, isExpected func(statusadmin.Status) bool) (status statusadmin.Status) {
 	c.t.Helper()
 	waitUntil(c.t, description, func() bool {
 		stdout, _, err := captureOutput(c.newAdminCommand("status", "--json"))
 		if err == nil {
-			status = decodeJSON[admin.Status](c.t, stdout)
+			status = decodeJSON[statusadmin.Status](c.t, stdout)
 		}
 		return err == nil && isExpected(status)
 	})
@@ -219,11 +219,11 @@ func (c *roleCluster) waitForStatus(description string, isExpected func(admin.St
 }
 
 // waitUntilUp waits until the cluster is healthy and lists the nodes as up.
-func (c *roleCluster) waitUntilUp(names ...string) admin.Status {
+func (c *roleCluster) waitUntilUp(names ...string) statusadmin.Status {
 	c.t.Helper()
-	return c.waitForStatus(fmt.Sprint("the cluster is healthy with ", names), func(status admin.Status) bool {
+	return c.waitForStatus(fmt.Sprint("the cluster is healthy with ", names), func(status statusadmin.Status) bool {
 		return status.IsHealthy && !slices.ContainsFunc(names, func(name string) bool {
-			return !slices.ContainsFunc(status.Nodes, func(node admin.NodeStatus) bool { return node.Name == name && node.State == "up" })
+			return !slices.ContainsFunc(status.Nodes, func(node statusadmin.NodeStatus) bool { return node.Name == name && node.State == "up" })
 		})
 	})
 }
@@ -260,8 +260,8 @@ func isListening(address string) bool {
 	return err == nil && connection.Close() == nil
 }
 
-func hasVoterCount(status admin.Status, voterCount int) bool {
-	return status.IsHealthy && !slices.ContainsFunc(status.Tablets, func(entry admin.TabletStatus) bool {
+func hasVoterCount(status statusadmin.Status, voterCount int) bool {
+	return status.IsHealthy && !slices.ContainsFunc(status.Tablets, func(entry statusadmin.TabletStatus) bool {
 		return entry.CurrentVoterCount != voterCount || len(entry.Members) != voterCount
 	})
 }
@@ -320,7 +320,7 @@ func (c *roleCluster) waitUntilRegistered(names ...string) {
 // waitForReplacement returns the members of a tablet once they exclude names, and no server has two replicas that could move.
 func (c *roleCluster) waitForReplacement(tabletID int, names ...string) []string {
 	c.t.Helper()
-	return c.waitForStatus(fmt.Sprint(names, " are replaced"), func(status admin.Status) bool {
+	return c.waitForStatus(fmt.Sprint(names, " are replaced"), func(status statusadmin.Status) bool {
 		excluded := slices.Concat(names, status.Tablets[1-tabletID].Members)
 		return status.IsHealthy && !slices.ContainsFunc(status.Tablets[tabletID].Members, func(name string) bool { return slices.Contains(excluded, name) })
 	}).Tablets[tabletID].Members

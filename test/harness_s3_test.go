@@ -25,7 +25,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/encrypt"
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/admin"
+	"restripe/internal/admin/customeradmin"
 	"restripe/internal/base/clock"
 	"restripe/internal/metadata"
 )
@@ -34,13 +34,13 @@ var mixedSizes = []int64{0, 1, 4 * kibibyte, 512 * kibibyte, 13 * mebibyte}
 
 // customerKey is a key with one S3 client per gateway.
 type customerKey struct {
-	admin.KeyReport
+	customeradmin.KeyReport
 	gateways []*minio.Core
 }
 
 func (cluster *testCluster) createKey(customer string, flags ...string) customerKey {
 	output := cluster.runAdminCommand(append([]string{"key", "create", "--json", "--customer", customer}, flags...)...)
-	key := customerKey{KeyReport: decodeJSON[admin.KeyReport](cluster.t, output)}
+	key := customerKey{KeyReport: decodeJSON[customeradmin.KeyReport](cluster.t, output)}
 	manifest := cluster.readManifest()
 	transport := &http.Transport{TLSClientConfig: loadTLSConfig(cluster.t, manifest.CAFile)}
 	cluster.t.Cleanup(transport.CloseIdleConnections)
@@ -141,9 +141,9 @@ func getUsageFlags(customer string) []string {
 	return []string{"usage", "--customer", customer, "--from", time.Now().UTC().AddDate(0, 0, -1).Format(time.DateOnly)}
 }
 
-func getCustomerUsage(t *testing.T, runAdminCommand func(...string) string, customer string) *admin.CustomerUsage {
+func getCustomerUsage(t *testing.T, runAdminCommand func(...string) string, customer string) *customeradmin.CustomerUsage {
 	output := runAdminCommand(append(getUsageFlags(customer), "--json", "--timeout", "3m")...)
-	return decodeJSON[admin.UsageReport](t, output).Customers[0]
+	return decodeJSON[customeradmin.UsageReport](t, output).Customers[0]
 }
 
 func describeEncryption(header http.Header) string {

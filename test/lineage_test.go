@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/admin"
+	"restripe/internal/admin/statusadmin"
 	"restripe/internal/config"
 	"restripe/internal/devtools/devcluster"
 )
@@ -69,7 +69,7 @@ func TestEightFormerMembersFormNoSecondRoot(t *testing.T) {
 	c.copyDisks(stale...)
 	c.killNodes(absent...)
 	c.runAdminCommand("settings", "--repair-delay", repairDelay.String())
-	newMembers := c.waitForStatus("the root has replaced the absent members", func(status admin.Status) bool {
+	newMembers := c.waitForStatus("the root has replaced the absent members", func(status statusadmin.Status) bool {
 		root := status.Tablets[0]
 		return root.CurrentVoterCount == 12 && !slices.ContainsFunc(root.Members, func(name string) bool { return slices.Contains(absent, name) })
 	}).Tablets[0].Members
@@ -135,7 +135,7 @@ func prepareNineFormerMembers(t *testing.T) (c *roleCluster, former []string) {
 	c.copyDisks(stale...)
 	c.killNodes(absent...)
 	c.runAdminCommand("settings", "--repair-delay", "3s")
-	c.waitForStatus("the root has replaced the absent members", func(status admin.Status) bool {
+	c.waitForStatus("the root has replaced the absent members", func(status statusadmin.Status) bool {
 		root := status.Tablets[0]
 		return root.CurrentVoterCount == 12 && !slices.ContainsFunc(root.Members, func(name string) bool { return slices.Contains(absent, name) })
 	})

@@ -14,7 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/admin"
+	"restripe/internal/admin/statusadmin"
 	"restripe/internal/devtools/devcluster"
 	"restripe/internal/devtools/workload"
 )
@@ -58,7 +58,7 @@ func TestIsolatedGatewayAndVanishedShardDirectoryAreReported(t *testing.T) {
 	damaged := cluster.getManifestNode("n11")
 	require.NoError(t, os.RemoveAll(damaged.ShardDirectory))
 	waitUntil(t, "n11 is lost with a failed disk", func() bool {
-		return slices.ContainsFunc(cluster.getStatus().Nodes, func(node admin.NodeStatus) bool {
+		return slices.ContainsFunc(cluster.getStatus().Nodes, func(node statusadmin.NodeStatus) bool {
 			return node.Name == damaged.Name && node.State == "lost" && node.Reason == "failed disk"
 		})
 	})
@@ -147,7 +147,7 @@ func (process prometheusProcess) waitForNoAlert(name string) {
 }
 
 // startMonitoredCluster returns a cluster with one object, whose root shares no quorum with its object tablet.
-func startMonitoredCluster(t *testing.T) (*roleCluster, prometheusProcess, admin.Status) {
+func startMonitoredCluster(t *testing.T) (*roleCluster, prometheusProcess, statusadmin.Status) {
 	path := findPrometheus(t)
 	c := startRoleClusterWithRacks(t, 27, 3, "1h")
 	prometheus := startPrometheus(t, path, startDashboardProcess(t, c.newAdminCommand))
@@ -175,11 +175,11 @@ func TestLostTabletKeepsItsLastFiguresAndRaisesItsAlert(t *testing.T) {
 	require.Equal(t, fmt.Sprint(healthy.LogicalBytes), prometheus.waitForQuery("sum(restripe_logical_bytes)"))
 
 	// The next leader of the root has never had an answer from the tablet.
-	isUnavailable := func(status admin.Status) bool { return status.UnavailableTabletCount == 1 }
+	isUnavailable := func(status statusadmin.Status) bool { return status.UnavailableTabletCount == 1 }
 	leader := c.waitForStatus("the tablet is unavailable", isUnavailable).Tablets[0].Leader
 	c.killNodes(leader)
 	status := c.waitForStatus("the root has another leader", isUnavailable)
-	require.Equal(t, admin.HealthOutage, status.Health)
+	require.Equal(t, statusadmin.HealthOutage, status.Health)
 	require.Equal(t, healthy.LogicalBytesByProfile, status.LogicalBytesByProfile)
 	require.Greater(t, status.StaleSeconds, 3.0)
 	require.Regexp(t, `Data: +12[.0]* MiB logical.*the figures of 1 tablet are up to \w+ old`, c.runAdminCommand("status"))

@@ -11,7 +11,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/admin"
+	"restripe/internal/admin/dataadmin"
+	"restripe/internal/admin/nodeadmin"
+	"restripe/internal/admin/statusadmin"
+	"restripe/internal/admin/waveadmin"
 	"restripe/internal/devtools/devcluster"
 	"restripe/internal/devtools/workload"
 )
@@ -46,9 +49,9 @@ func TestDrainAndRebalanceDuringWaves(t *testing.T) {
 	cluster.requireCommandFailure("node remove n16 --dead", "node n16 is up")
 
 	cluster.startSplit()
-	require.Positive(t, runNodeCommand[admin.NodeReport](cluster, "drain n16 n17").Drain.VolumeCount)
+	require.Positive(t, runNodeCommand[nodeadmin.NodeReport](cluster, "drain n16 n17").Drain.VolumeCount)
 	cluster.crashLeaders()
-	for _, node := range runNodeCommand[admin.NodeReport](cluster, "drain n16 n17 --wait").Nodes {
+	for _, node := range runNodeCommand[nodeadmin.NodeReport](cluster, "drain n16 n17 --wait").Nodes {
 		require.True(t, node.IsEmpty(), node.Name)
 	}
 	cluster.convertAndWait("6+3")
@@ -67,16 +70,16 @@ func TestDrainAndRebalanceDuringWaves(t *testing.T) {
 	waitUntil(t, "the new node joins", func() bool { return len(cluster.getStatus().Nodes) == 18 })
 	cluster.runAdminCommand("node", "drain", "--cancel", "n16")
 
-	require.Positive(t, runNodeCommand[admin.RebalanceReport](cluster, "rebalance --dry-run").PlannedBytes)
-	require.False(t, runNodeCommand[admin.NodeReport](cluster, "list").IsRebalancing, "a dry run changes nothing")
+	require.Positive(t, runNodeCommand[nodeadmin.RebalanceReport](cluster, "rebalance --dry-run").PlannedBytes)
+	require.False(t, runNodeCommand[nodeadmin.NodeReport](cluster, "list").IsRebalancing, "a dry run changes nothing")
 	cluster.runConversion("12+3")
-	require.True(t, runNodeCommand[admin.RebalanceReport](cluster, "rebalance").IsRunning)
-	require.False(t, runNodeCommand[admin.RebalanceReport](cluster, "rebalance --stop").IsRunning)
+	require.True(t, runNodeCommand[nodeadmin.RebalanceReport](cluster, "rebalance").IsRunning)
+	require.False(t, runNodeCommand[nodeadmin.RebalanceReport](cluster, "rebalance --stop").IsRunning)
 	cluster.runAdminCommand("node", "rebalance")
 	cluster.crashLeaders()
 	cluster.convertAndWait("12+3")
 	require.NoError(t, traffic.VerifyHistory(t.Context()))
-	balanced := runNodeCommand[admin.RebalanceReport](cluster, "rebalance --wait")
+	balanced := runNodeCommand[nodeadmin.RebalanceReport](cluster, "rebalance --wait")
 	require.Zero(t, balanced.PlannedBytes)
 	for _, node := range balanced.Nodes {
 		require.InEpsilon(t, node.TargetBytes, node.StoredBytes, 0.3, node.Name)
@@ -93,7 +96,7 @@ func TestDrainAndRebalanceDuringWaves(t *testing.T) {
 func TestMaintenancePostponesRepairUntilItExpires(t *testing.T) {
 	cluster := startCluster(t, "--profile", "12+3", "--tablets", "2", "--repair-delay", "1s")
 	objects, control := cluster.putObjects("objects/", slices.Repeat([]int64{2 * mebibyte}, 16)), cluster.openProcessControl()
-	require.Zero(t, runNodeCommand[admin.StopReport](cluster, "safe-to-stop --rack r4").MinFaultTolerance)
+	require.Zero(t, runNodeCommand[nodeadmin.StopReport](cluster, "safe-to-stop --rack r4").MinFaultTolerance)
 	cluster.requireCommandFailure("node safe-to-stop n00 n01 n02", "no gateway would be left")
 	cluster.requireCommandFailure("node maintenance start --host 127.0.0.1", "would be unavailable")
 
@@ -189,17 +192,17 @@ func TestVolumesOpenAfterLossOfBothLeadersAndOneMoreNode(t *testing.T) {
 func TestDamagedObjectsAreListedAndLocated(t *testing.T) {
 	cluster := startCluster(t, "--nodes", "16", "--racks", "16", "--profile", "12+3", "--tablets", "2", "--chunk-size", "4KiB", "--repair-delay", "1h")
 	objects, control := cluster.putObjects("objects/", append([]int64{4 * mebibyte}, slices.Repeat([]int64{48 * kibibyte}, 9)...)), cluster.openProcessControl()
-	listDamage := func(flags ...string) (damaged []admin.ObjectHealth) {
+	listDamage := func(flags ...string) (damaged []dataadmin.ObjectHealth) {
 		for cursor, more := "", true; more; more = cursor != "" {
 			output := cluster.runAdminCommand(append([]string{"object", "damaged", "--json", "--limit", "3", "--cursor", cursor}, flags...)...)
-			page := decodeJSON[admin.DamageReport](t, output)
+			page := decodeJSON[dataadmin.DamageReport](t, output)
 			require.LessOrEqual(t, len(page.Objects), 3)
 			damaged, cursor = append(damaged, page.Objects...), page.NextCursor
 		}
 		return damaged
 	}
 	requireDamage := func(minConditions []string, flags ...string) {
-		var expected []admin.ObjectHealth
+		var expected []dataadmin.ObjectHealth
 		for _, object := range objects {
 			if health := cluster.locateObject(object.Key).ObjectHealth; slices.Contains(minConditions, health.Condition) {
 				expected = append(expected, health)
@@ -220,7 +223,7 @@ func TestDamagedObjectsAreListedAndLocated(t *testing.T) {
 	for _, chunk := range cluster.locateObject(objects[1].Key).Rows[0].Chunks {
 		require.FileExists(t, findShardFile(t, cluster.getManifestNode(chunk.Node), chunk.Shard))
 		extended := append(slices.Clip(names), chunk.Node)
-		if len(names) < 4 && cluster.getManifestNode(chunk.Node).S3Address == "" && !slices.ContainsFunc(tablets, func(tablet admin.TabletStatus) bool {
+		if len(names) < 4 && cluster.getManifestNode(chunk.Node).S3Address == "" && !slices.ContainsFunc(tablets, func(tablet statusadmin.TabletStatus) bool {
 			return 2*len(slices.DeleteFunc(slices.Clone(extended), func(name string) bool { return !slices.Contains(tablet.Members, name) })) >= len(tablet.Members)
 		}) {
 			names = extended
@@ -265,9 +268,9 @@ func TestRebalanceFinishesWhileWaveIsPaused(t *testing.T) {
 	cluster.startSplit()
 	cluster.runAdminCommand("convert", "pause")
 	require.Positive(t, cluster.getConversion().RemainingVolumeCount)
-	require.False(t, runNodeCommand[admin.RebalanceReport](cluster, "rebalance --wait --timeout 1m").IsRunning)
+	require.False(t, runNodeCommand[nodeadmin.RebalanceReport](cluster, "rebalance --wait --timeout 1m").IsRunning)
 	require.Positive(t, cluster.getNodeEntry("n15").StoredBytes)
-	require.Equal(t, admin.ConversionPaused, cluster.getConversion().State)
+	require.Equal(t, waveadmin.ConversionPaused, cluster.getConversion().State)
 	cluster.runAdminCommand("settings", "--conversion-cap", "100%")
 	cluster.convertAndWait("6+3")
 	cluster.killDataNodes()

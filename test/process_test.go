@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"restripe/internal/admin"
+	"restripe/internal/admin/statusadmin"
 	"restripe/internal/devtools/devcluster"
 )
 
@@ -60,7 +60,7 @@ func TestLackOfInodesIsReportedUntilItEnds(t *testing.T) {
 	for _, directory := range directories {
 		exhaustInodes(t, filepath.Join(directory, "other-files"))
 	}
-	status := c.waitForStatus("both disks are full", func(status admin.Status) bool { return len(status.Outages) == 3 })
+	status := c.waitForStatus("both disks are full", func(status statusadmin.Status) bool { return len(status.Outages) == 3 })
 	require.Regexp(t, "writes are refused: a write needs 9 storage nodes.*tablet 1 refuses writes", status.Outages)
 	require.Regexp(t, "the shard disk of node "+storageName+" refuses writes[^:]*: .* inodes", status.Warnings)
 	require.Regexp(t, "the metadata disk of node "+metadataName+" refuses writes[^:]*: .* inodes", status.Warnings)

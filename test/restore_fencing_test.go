@@ -12,7 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/admin"
+	"restripe/internal/admin/statusadmin"
 	"restripe/internal/config"
 	"restripe/internal/devtools/workload"
 )
@@ -24,8 +24,8 @@ func TestServersThatMissedARestoreStop(t *testing.T) {
 	c.runAdminCommand("metadata", "backup", backupDirectory)
 	restored, former := slices.Concat(c.metadataNames[:1], c.gatewayNames), c.metadataNames[1:]
 	c.killNodes(restored...)
-	c.waitForStatus("the other servers lead", func(status admin.Status) bool {
-		return !slices.ContainsFunc(status.Tablets, func(entry admin.TabletStatus) bool { return !slices.Contains(former, entry.Leader) })
+	c.waitForStatus("the other servers lead", func(status statusadmin.Status) bool {
+		return !slices.ContainsFunc(status.Tablets, func(entry statusadmin.TabletStatus) bool { return !slices.Contains(former, entry.Leader) })
 	})
 	c.sendSignal(syscall.SIGSTOP, former...)
 	for _, name := range restored {
@@ -68,7 +68,7 @@ func TestServerThatMissedARestoreStopsAfterLateAnswersOfItsWitnesses(t *testing.
 	c.setAdminSeeds(restored)
 	c.startNodes(restored)
 	c.runAdminCommand("metadata", "restore", backupDirectory, "--risk-losing-writes")
-	c.waitForStatus("the restored root has probed the storage nodes", func(status admin.Status) bool { return len(status.Problems) == 0 })
+	c.waitForStatus("the restored root has probed the storage nodes", func(status statusadmin.Status) bool { return len(status.Problems) == 0 })
 	c.killNodes(restored)
 
 	c.sendSignal(syscall.SIGSTOP, c.storageNames...)
@@ -104,7 +104,7 @@ func TestFormerMembersFormNoSecondRootAmongUnawareWitnesses(t *testing.T) {
 	c.copyDisks(stale...)
 	c.killNodes(slices.Concat(absent, c.storageNames)...)
 	c.runAdminCommand("settings", "--repair-delay", "3s")
-	c.waitForStatus("the root has replaced the absent members", func(status admin.Status) bool {
+	c.waitForStatus("the root has replaced the absent members", func(status statusadmin.Status) bool {
 		root := status.Tablets[0]
 		return root.CurrentVoterCount == 12 && !slices.ContainsFunc(root.Members, func(name string) bool { return slices.Contains(absent, name) })
 	})
@@ -202,7 +202,7 @@ func TestMembersOfAnEarlierClusterBlockNoColdStart(t *testing.T) {
 	c := startRoleCluster(t, 13, "3s")
 	replaced := c.waitUntilUp().Tablets[0].Members[0]
 	c.killNodes(replaced)
-	members := c.waitForStatus("the root has replaced a member", func(status admin.Status) bool {
+	members := c.waitForStatus("the root has replaced a member", func(status statusadmin.Status) bool {
 		return status.Tablets[0].CurrentVoterCount == 12 && !slices.Contains(status.Tablets[0].Members, replaced)
 	}).Tablets[0].Members
 	// The file of a gateway also lists witnesses, so only that of a storage node shows that the record has been sent.

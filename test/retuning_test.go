@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/admin"
+	"restripe/internal/admin/waveadmin"
 	"restripe/internal/devtools/devcluster"
 	"restripe/internal/erasure"
 )
@@ -30,21 +30,21 @@ func TestAdviceRetunesOnlyItsCohort(t *testing.T) {
 	otherNodes := cluster.readManifest().Nodes[16:]
 	otherShards := snapshotShards(t, otherNodes)
 	require.GreaterOrEqual(t, len(otherShards), 18)
-	report := decodeJSON[admin.AdviceReport](t, cluster.runAdminCommand("advise", "--apply", "--wait", "--json"))
+	report := decodeJSON[waveadmin.AdviceReport](t, cluster.runAdminCommand("advise", "--apply", "--wait", "--json"))
 	require.InDelta(t, 0.073, report.Cohorts[1].Imported.Rate, 1e-6)
 	require.Equal(t, map[string]erasure.Profile{"c0": {DataCount: 12, ParityCount: 3}}, report.Conversion.Targets)
 	require.Equal(t, otherShards, snapshotShards(t, otherNodes))
 	require.Equal(t, map[string]int64{"12+3": before[0].LogicalBytes}, cluster.listCohorts()[0].LogicalBytesByProfile)
 
 	cluster.runAdminCommand("cohort", "import", "--replace", "--model", "AGING=c0", files)
-	plan := decodeJSON[admin.ConversionReport](t, cluster.runAdminCommand("convert", "--to", "6+3", "--cohort", "c0", "--dry-run", "--json"))
+	plan := decodeJSON[waveadmin.ConversionReport](t, cluster.runAdminCommand("convert", "--to", "6+3", "--cohort", "c0", "--dry-run", "--json"))
 	require.Equal(t, []int64{before[0].LogicalBytes, before[0].LogicalBytes / 4}, []int64{plan.LogicalBytes, plan.StoredBytesChange})
 	require.Equal(t, erasure.AccessBound{DiskRead: 9, DiskWrite: 6}, plan.RowCosts[0].Bound)
 	require.Contains(t, cluster.runAdminCommand("advise", "--cohort", "c0"), "convert from 12+3 to 6+3")
 	cluster.runAdminCommand("settings", "--apply-advice")
 	waitUntil(t, "the advice is applied", func() bool {
 		status := cluster.getStatus()
-		return status.Conversion.WaveID > report.Conversion.WaveID && status.Conversion.State == admin.ConversionFinished
+		return status.Conversion.WaveID > report.Conversion.WaveID && status.Conversion.State == waveadmin.ConversionFinished
 	})
 	require.Equal(t, before[0].CohortBytes, cluster.listCohorts()[0].CohortBytes)
 	require.Equal(t, otherShards, snapshotShards(t, otherNodes))

@@ -22,7 +22,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"restripe/internal/admin"
+	"restripe/internal/admin/statusadmin"
 )
 
 // s3Bucket is a bucket of one test. Its client uses virtual-host addressing.
@@ -284,7 +284,7 @@ func TestLockedVersionsSurviveUntilBypassed(t *testing.T) {
 	verifyVersions(t, client, versions, contents)
 	waitUntil(t, "the shards of the killed nodes are rebuilt", func() bool {
 		status := cluster.getStatus()
-		survivors := slices.DeleteFunc(slices.Clone(status.Nodes), func(node admin.NodeStatus) bool { return node.State == "lost" })
+		survivors := slices.DeleteFunc(slices.Clone(status.Nodes), func(node statusadmin.NodeStatus) bool { return node.State == "lost" })
 		return len(survivors) == len(status.Nodes)-len(killed) && status.MinFaultTolerance == len(killed)
 	})
 	cluster.restartNodes(killed)

@@ -16,7 +16,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/admin"
+	"restripe/internal/admin/waveadmin"
 	"restripe/internal/devtools/workload"
 	"restripe/internal/erasure"
 	"restripe/internal/storage/shardstore"
@@ -97,7 +97,7 @@ func TestMergeKeepsOldParityUntilNewLayoutIsComplete(t *testing.T) {
 		require.NoError(t, cluster.openProcessControl().KillNodes(dataShards[2].nodeName))
 		cluster.runConversion("12+3")
 		time.Sleep(3 * time.Second)
-		require.NotEqual(t, admin.ConversionFinished, cluster.getConversion().State)
+		require.NotEqual(t, waveadmin.ConversionFinished, cluster.getConversion().State)
 		for _, file := range parityFiles {
 			require.FileExists(t, file.path)
 		}

@@ -16,7 +16,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/admin"
+	"restripe/internal/admin/configadmin"
 	"restripe/internal/base/release"
 	"restripe/internal/config"
 	"restripe/internal/devtools/devcluster"
@@ -74,9 +74,9 @@ func (run upgradeRun) runCommand(arguments ...string) string {
 	return requireSuccess(run.t, run.newCommand(run.nextExecutable, arguments...))
 }
 
-func (run upgradeRun) requireState(state admin.UpgradeState, activeLevel release.Level, nextNodeCount int) {
+func (run upgradeRun) requireState(state configadmin.UpgradeState, activeLevel release.Level, nextNodeCount int) {
 	run.t.Helper()
-	status := decodeJSON[admin.UpgradeStatus](run.t, run.runCommand("upgrade", "status", "--json"))
+	status := decodeJSON[configadmin.UpgradeStatus](run.t, run.runCommand("upgrade", "status", "--json"))
 	require.Equal(run.t, state, status.State)
 	require.Equal(run.t, activeLevel, status.ActiveLevel)
 	nodeCounts := map[string]int{}
@@ -231,13 +231,13 @@ func TestRollingUpgrade(t *testing.T) {
 				nextNodeCount += run.replaceRack(rack, binary)
 			}
 			if index < len(racks)-1 {
-				run.requireState(admin.UpgradeMixed, release.MaxLevel, nextNodeCount)
+				run.requireState(configadmin.UpgradeMixed, release.MaxLevel, nextNodeCount)
 				requireFailure(t, run.newCommand(run.nextExecutable, "upgrade", "finalize"), "nodes do not support format level")
 			}
 		}
 	}
 	run.startWave()
-	run.requireState(admin.UpgradeReady, release.MaxLevel, len(manifest.Nodes))
+	run.requireState(configadmin.UpgradeReady, release.MaxLevel, len(manifest.Nodes))
 	require.Zero(t, run.countNextFormatNodes())
 	requireFailure(t, run.newCommand(executable, "upgrade", "finalize"), "run the command with the new release")
 
@@ -246,7 +246,7 @@ func TestRollingUpgrade(t *testing.T) {
 	run.runCommand("node", "maintenance", "start", "--wait", absent.Name)
 	run.stopNodes(absent)
 	run.runCommand("upgrade", "finalize", "--timeout", "3m")
-	run.requireState(admin.UpgradeFinalized, nextLevel, len(manifest.Nodes))
+	run.requireState(configadmin.UpgradeFinalized, nextLevel, len(manifest.Nodes))
 	waitUntil(t, "records have the new format", func() bool { return run.countNextFormatNodes() > 0 })
 	requireFailure(t, run.newCommand(executable, "status"), "install a newer release")
 	run.requireRefusal(absent)

@@ -12,13 +12,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/admin"
+	"restripe/internal/admin/statusadmin"
 	"restripe/internal/devtools/workload"
 )
 
 func (c *roleCluster) waitForVoterCount(voterCount int) {
 	c.t.Helper()
-	c.waitForStatus(fmt.Sprintf("every tablet has %d voters", voterCount), func(status admin.Status) bool { return hasVoterCount(status, voterCount) })
+	c.waitForStatus(fmt.Sprintf("every tablet has %d voters", voterCount), func(status statusadmin.Status) bool { return hasVoterCount(status, voterCount) })
 }
 
 func TestColdStartWithNineOfTwelveServersNeedsNoDelay(t *testing.T) {
@@ -80,8 +80,8 @@ func TestTwelveVotersShrinkAndGrowWithTheirServers(t *testing.T) {
 
 func (c *roleCluster) waitUntilLost(names ...string) {
 	c.t.Helper()
-	c.waitForStatus(fmt.Sprint(names, " are lost"), func(status admin.Status) bool {
-		return !slices.ContainsFunc(status.Nodes, func(node admin.NodeStatus) bool {
+	c.waitForStatus(fmt.Sprint(names, " are lost"), func(status statusadmin.Status) bool {
+		return !slices.ContainsFunc(status.Nodes, func(node statusadmin.NodeStatus) bool {
 			return slices.Contains(names, node.Name) && node.State != "lost"
 		})
 	})
@@ -103,8 +103,8 @@ func TestTwoOldDisksOfTwelveServersLoseNoWriteAfterARackOutage(t *testing.T) {
 	}
 	c.startNodes(stale...)
 	c.putObjects("overwritten/", 2)
-	c.waitForStatus("9 of 12 voters are current", func(status admin.Status) bool {
-		return !slices.ContainsFunc(status.Tablets, func(entry admin.TabletStatus) bool {
+	c.waitForStatus("9 of 12 voters are current", func(status statusadmin.Status) bool {
+		return !slices.ContainsFunc(status.Tablets, func(entry statusadmin.TabletStatus) bool {
 			return entry.CurrentVoterCount != 9 || len(entry.Members) != 12
 		})
 	})
@@ -189,7 +189,7 @@ func TestStatusReportsReplicasThatDivergedAfterAnOverride(t *testing.T) {
 	c.startNodes(slices.Concat(stopped, c.storageNames, c.gatewayNames)...)
 	c.runAdminCommand(append([]string{"node", "declare-lost", "--risk-losing-writes"}, c.listAddresses(holders)...)...)
 	c.startNodes(holders...)
-	status := c.waitForStatus("the holders of the lost writes have diverged", func(status admin.Status) bool {
+	status := c.waitForStatus("the holders of the lost writes have diverged", func(status statusadmin.Status) bool {
 		return !slices.ContainsFunc(holders, func(name string) bool {
 			return !strings.Contains(strings.Join(status.Problems, "\n"), "tablet 1 on node "+name+" has diverged")
 		})
@@ -257,7 +257,7 @@ func TestFormerMembersElectNoSecondLeader(t *testing.T) {
 // The root has other servers than the object tablet, so it keeps its record of the change.
 func TestTabletThatHasLostAChangeOfMembersServesNoOldData(t *testing.T) {
 	c := startRoleClusterWithRacks(t, 27, 3, "1h")
-	members := c.waitForStatus("balancing has moved the object tablet off the root's servers", func(status admin.Status) bool {
+	members := c.waitForStatus("balancing has moved the object tablet off the root's servers", func(status statusadmin.Status) bool {
 		return status.IsHealthy && len(status.Tablets[0].Members) == 12 && len(status.Tablets[1].Members) == 12 &&
 			!slices.ContainsFunc(status.Tablets[1].Members, func(name string) bool { return slices.Contains(status.Tablets[0].Members, name) })
 	}).Tablets[1].Members
@@ -277,7 +277,7 @@ func TestTabletThatHasLostAChangeOfMembersServesNoOldData(t *testing.T) {
 	waitUntil(t, "the servers with old disks have a map", func() bool {
 		return !slices.ContainsFunc(stale, func(name string) bool { return !strings.Contains(c.readLog(name), "registered with the cluster") })
 	})
-	status := c.waitForStatus("the root refuses the tablet's leader", func(status admin.Status) bool {
+	status := c.waitForStatus("the root refuses the tablet's leader", func(status statusadmin.Status) bool {
 		return slices.ContainsFunc(status.Outages, func(outage string) bool {
 			return strings.Contains(outage, "lineage") || strings.Contains(outage, "has lost the change of its members")
 		})

@@ -13,6 +13,7 @@ import (
 
 	"restripe/internal/admin"
 	"restripe/internal/admin/drivestats"
+	"restripe/internal/admin/waveadmin"
 	"restripe/internal/cli/display"
 	"restripe/internal/control/coordinator/advice"
 	"restripe/internal/control/durability"
@@ -30,7 +31,7 @@ func newCohortListCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return printReport(command, *isJSON, admin.AdviceReport{Cohorts: cohorts}, display.PrintCohorts)
+		return printReport(command, *isJSON, waveadmin.AdviceReport{Cohorts: cohorts}, display.PrintCohorts)
 	})
 }
 
@@ -48,7 +49,7 @@ func newAdviseCommand() *cobra.Command {
 		return nil
 	}
 	return setAdminAction(command, requestTimeout, func(ctx context.Context, client *admin.Client) (err error) {
-		var report admin.AdviceReport
+		var report waveadmin.AdviceReport
 		if report.Cohorts, err = client.ListCohorts(ctx, *names); err != nil {
 			return err
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"restripe/internal/admin"
+	"restripe/internal/admin/statusadmin"
 	"restripe/internal/cluster/access"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
@@ -26,7 +27,7 @@ func registerCompletions(command *cobra.Command) {
 	})
 	// The commands that select nodes by --rack also take node names.
 	if command.Flags().Lookup("rack") != nil {
-		command.ValidArgsFunction = newNodeCompletion(func(node admin.NodeStatus) string { return node.Name })
+		command.ValidArgsFunction = newNodeCompletion(func(node statusadmin.NodeStatus) string { return node.Name })
 	}
 	for _, subcommand := range command.Commands() {
 		registerCompletions(subcommand)
@@ -44,9 +45,9 @@ func selectFlagCompletion(flag *pflag.Flag) cobra.CompletionFunc {
 	case flag.Name == "rights":
 		return cobra.FixedCompletions(append(access.AllRights.ListNames(), "all", "none"), cobra.ShellCompDirectiveNoFileComp)
 	case flag.Name == "cohort":
-		return newNodeCompletion(func(node admin.NodeStatus) string { return node.Cohort })
+		return newNodeCompletion(func(node statusadmin.NodeStatus) string { return node.Cohort })
 	case flag.Name == "rack":
-		return newNodeCompletion(func(node admin.NodeStatus) string { return node.Rack })
+		return newNodeCompletion(func(node statusadmin.NodeStatus) string { return node.Rack })
 	case valueName == "directory":
 		return cobra.FixedCompletions(nil, cobra.ShellCompDirectiveFilterDirs)
 	case slices.Contains([]string{"", "file", "path", "directories"}, valueName):
@@ -81,7 +82,7 @@ func completeProfile(command *cobra.Command, _ []string, _ string) (profiles []s
 	return profiles, cobra.ShellCompDirectiveNoFileComp
 }
 
-func newNodeCompletion(getValue func(admin.NodeStatus) string) cobra.CompletionFunc {
+func newNodeCompletion(getValue func(statusadmin.NodeStatus) string) cobra.CompletionFunc {
 	return func(command *cobra.Command, _ []string, _ string) (values []string, _ cobra.ShellCompDirective) {
 		queryCluster(command, func(ctx context.Context, client *admin.Client) {
 			if status, err := client.GetRecentStatus(ctx, completionTimeout); err == nil {

@@ -9,12 +9,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"restripe/internal/admin"
+	"restripe/internal/admin/waveadmin"
 	"restripe/internal/cli/display"
 	"restripe/internal/erasure"
 )
 
 type convertFlags struct {
-	request                             admin.ConversionRequest
+	request                             waveadmin.ConversionRequest
 	isAllSelected, isDryRun, shouldWait bool
 }
 
@@ -64,7 +65,7 @@ func (options *convertFlags) validate() error {
 	return nil
 }
 
-func (options *convertFlags) runConversion(ctx context.Context, command *cobra.Command, client *admin.Client) (*admin.ConversionReport, error) {
+func (options *convertFlags) runConversion(ctx context.Context, command *cobra.Command, client *admin.Client) (*waveadmin.ConversionReport, error) {
 	if options.isDryRun {
 		report, err := client.PlanConversionWithBounds(ctx, options.request)
 		if err == nil && len(report.SpaceShortfalls) > 0 {

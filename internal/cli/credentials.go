@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"restripe/internal/admin"
+	"restripe/internal/admin/certadmin"
 	"restripe/internal/cli/display"
 	"restripe/internal/config"
 	"restripe/internal/rpc"
@@ -29,7 +30,7 @@ func newIssueCommand() *cobra.Command {
 	role := command.Flags().String("role", "", "`role`: monitor, keys or operator")
 	_ = command.MarkFlagRequired("role")
 	directory := addAuthorityFlag(command)
-	action := func(ctx context.Context, client *admin.Client) (*admin.IssueReport, error) {
+	action := func(ctx context.Context, client *admin.Client) (*certadmin.IssueReport, error) {
 		return client.IssueAdministrator(ctx, *directory, command.Flags().Arg(0), config.Role(*role))
 	}
 	setKeyAction(command, display.PrintIssue, action).Args = cobra.ExactArgs(1)
@@ -41,7 +42,7 @@ func newReissueCommand() *cobra.Command {
 		Use: "reissue FILE", Short: "Replace the key and certificate in the file of a node or administrator",
 	}
 	directory := addAuthorityFlag(command)
-	action := func(ctx context.Context, client *admin.Client) (*admin.IssueReport, error) {
+	action := func(ctx context.Context, client *admin.Client) (*certadmin.IssueReport, error) {
 		return client.ReissueCredentials(ctx, *directory, command.Flags().Arg(0))
 	}
 	setKeyAction(command, display.PrintIssue, action).Args = cobra.ExactArgs(1)
@@ -52,7 +53,7 @@ func newCertificateListCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "list", Short: "List the certificates of administrators and nodes, and the revoked ones",
 	}
-	action := func(ctx context.Context, client *admin.Client) ([]admin.CertificateReport, error) {
+	action := func(ctx context.Context, client *admin.Client) ([]certadmin.CertificateReport, error) {
 		return client.ListCertificates(ctx)
 	}
 	return setKeyAction(command, display.PrintCertificates, action)
@@ -65,7 +66,7 @@ func newRevokeCommand() *cobra.Command {
 	}
 	path := command.Flags().String("file", "", "revoke the certificate in this credentials `file`")
 	mayStopNodes := command.Flags().Bool("stop-nodes", false, "permit a node that is up, which stops it")
-	action := func(ctx context.Context, client *admin.Client) ([]admin.CertificateReport, error) {
+	action := func(ctx context.Context, client *admin.Client) ([]certadmin.CertificateReport, error) {
 		selector := command.Flags().Arg(0)
 		if (selector == "") == (*path == "") {
 			return nil, errors.New("revoke needs one of a name, a serial number and --file")
@@ -89,8 +90,8 @@ func newRotateCommand() *cobra.Command {
 		Short: "Replace the authority of a running cluster, in three steps",
 	}
 	directory := addAuthorityFlag(command)
-	action := func(ctx context.Context, client *admin.Client) (*admin.RotationReport, error) {
-		return client.RotateAuthority(ctx, *directory, admin.RotationStep(command.Flags().Arg(0)))
+	action := func(ctx context.Context, client *admin.Client) (*certadmin.RotationReport, error) {
+		return client.RotateAuthority(ctx, *directory, certadmin.RotationStep(command.Flags().Arg(0)))
 	}
 	setKeyAction(command, display.PrintRotation, action).Args = cobra.ExactArgs(1)
 	return command

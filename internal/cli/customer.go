@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"restripe/internal/admin"
+	"restripe/internal/admin/customeradmin"
 	"restripe/internal/cli/display"
 	"restripe/internal/cluster/access"
 	"restripe/internal/config"
@@ -35,9 +36,9 @@ func requireCustomerName(command *cobra.Command, arguments []string) error {
 
 // setCustomerAction passes the command's argument to action, and prints its report.
 func setCustomerAction(
-	command *cobra.Command, action func(*admin.Client, context.Context, string) (admin.CustomerReport, error),
+	command *cobra.Command, action func(*admin.Client, context.Context, string) (customeradmin.CustomerReport, error),
 ) *cobra.Command {
-	runAction := func(ctx context.Context, client *admin.Client) (admin.CustomerReport, error) {
+	runAction := func(ctx context.Context, client *admin.Client) (customeradmin.CustomerReport, error) {
 		return action(client, ctx, command.Flags().Arg(0))
 	}
 	setKeyAction(command, display.PrintCustomer, runAction).Args = requireCustomerName
@@ -65,7 +66,8 @@ func (value limitValue) Set(text string) (err error) {
 }
 
 func (value limitValue) String() string { return "" }
-func (value limitValue) Type() string   { return value.typeName }
+
+func (value limitValue) Type() string { return value.typeName }
 
 func parseQuota(text string) (int64, error) {
 	size, err := config.ParseSize(text)
@@ -98,7 +100,7 @@ func newCustomerSetCommand() *cobra.Command {
 	command.MarkFlagsOneRequired("quota", "request-rate", "bandwidth")
 	return setCustomerAction(
 		command,
-		func(client *admin.Client, ctx context.Context, name string) (admin.CustomerReport, error) {
+		func(client *admin.Client, ctx context.Context, name string) (customeradmin.CustomerReport, error) {
 			change.Name = name
 			return client.ChangeCustomer(ctx, change)
 		},
@@ -109,7 +111,7 @@ func newSuspensionCommand(use, description string, isSuspended bool) *cobra.Comm
 	command := &cobra.Command{Use: use, Short: description}
 	return setCustomerAction(
 		command,
-		func(client *admin.Client, ctx context.Context, name string) (admin.CustomerReport, error) {
+		func(client *admin.Client, ctx context.Context, name string) (customeradmin.CustomerReport, error) {
 			return client.ChangeCustomer(ctx, access.CustomerChange{Name: name, IsSuspended: &isSuspended})
 		},
 	)
@@ -123,7 +125,7 @@ func newCustomerPurgeCommand() *cobra.Command {
 	isJSON := addJSONFlag(command.Flags())
 	setAdminAction(command, 0, func(ctx context.Context, client *admin.Client) error {
 		printedAt := time.Now()
-		report, err := client.PurgeCustomer(ctx, command.Flags().Arg(0), func(progress admin.PurgeReport) {
+		report, err := client.PurgeCustomer(ctx, command.Flags().Arg(0), func(progress customeradmin.PurgeReport) {
 			if time.Since(printedAt) >= progressInterval {
 				fmt.Fprintln(command.ErrOrStderr(), display.FormatPurgeProgress(progress))
 				printedAt = time.Now()

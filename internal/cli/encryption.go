@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"restripe/internal/admin"
+	"restripe/internal/admin/keyadmin"
 	"restripe/internal/base/keyring"
 	"restripe/internal/cli/display"
 	"restripe/internal/config"
@@ -27,7 +28,7 @@ func newEncryptionStatusCommand() *cobra.Command {
 	}
 	return setKeyAction(command, display.PrintEncryption, func(
 		ctx context.Context, client *admin.Client,
-	) (admin.EncryptionStatus, error) {
+	) (keyadmin.EncryptionStatus, error) {
 		return client.GetEncryptionStatus(ctx)
 	})
 }
@@ -40,17 +41,17 @@ func newDefaultEncryptionCommand() *cobra.Command {
 	keyName := command.Flags().String("key", "", "`name` of the key for aws:kms")
 	setKeyAction(command, display.PrintEncryption, func(
 		ctx context.Context, client *admin.Client,
-	) (admin.EncryptionStatus, error) {
+	) (keyadmin.EncryptionStatus, error) {
 		algorithm := command.Flags().Arg(0)
 		switch algorithm {
 		case "":
-			return admin.EncryptionStatus{}, fmt.Errorf("the algorithm is empty")
+			return keyadmin.EncryptionStatus{}, fmt.Errorf("the algorithm is empty")
 		case "none":
 			algorithm = ""
 		}
 		policy, err := sse.ParsePolicy(algorithm, *keyName)
 		if err != nil {
-			return admin.EncryptionStatus{}, err
+			return keyadmin.EncryptionStatus{}, err
 		}
 		return client.SetDefaultEncryption(ctx, policy)
 	}).Args = cobra.ExactArgs(1)
@@ -63,7 +64,7 @@ func newEncryptionKeyCommand() *cobra.Command {
 	}
 	setKeyAction(command, display.PrintEncryption, func(
 		ctx context.Context, client *admin.Client,
-	) (admin.EncryptionStatus, error) {
+	) (keyadmin.EncryptionStatus, error) {
 		return client.CreateEncryptionKey(ctx, command.Flags().Arg(0))
 	}).Args = cobra.ExactArgs(1)
 	return command
@@ -88,14 +89,14 @@ func newActivateCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "activate", Short: "Switch to the newest key of the master key file. No object is rewritten",
 	}
-	var risks admin.ActivationRisks
+	var risks keyadmin.ActivationRisks
 	command.Flags().BoolVar(&risks.MaySkipGateways, "skip-unreachable-gateways", false,
 		"activate although a gateway does not answer; it serves nothing until it has the key")
 	command.Flags().BoolVar(&risks.MayLoseKeys, "master-key-is-lost", false,
 		"activate without the current master key; existing S3 secrets and encrypted objects stay unusable until it is found")
 	return setKeyAction(command, display.PrintEncryption, func(
 		ctx context.Context, client *admin.Client,
-	) (admin.EncryptionStatus, error) {
+	) (keyadmin.EncryptionStatus, error) {
 		return client.ActivateMasterKey(ctx, risks)
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"restripe/internal/admin"
+	"restripe/internal/admin/customeradmin"
 	"restripe/internal/cli/display"
 	"restripe/internal/cluster/access"
 	"restripe/internal/config"
@@ -77,8 +78,8 @@ func printKeyPair(output io.Writer, accessKey, secretKey string) {
 }
 
 // addKeyFlags returns the request that the flags of a new key fill.
-func addKeyFlags(command *cobra.Command) *admin.KeyRequest {
-	request := &admin.KeyRequest{
+func addKeyFlags(command *cobra.Command) *customeradmin.KeyRequest {
+	request := &customeradmin.KeyRequest{
 		Grant: access.Grant{Bucket: access.AllBuckets, Rights: access.AllRights &^ (access.BypassGovernance | access.Import)},
 	}
 	flags := command.Flags()
@@ -97,10 +98,12 @@ func addKeyFlags(command *cobra.Command) *admin.KeyRequest {
 func newKeyCreateCommand() *cobra.Command {
 	command := &cobra.Command{Use: "create --customer NAME", Short: "Create a key, and print its secret once"}
 	request := addKeyFlags(command)
-	printText := func(output io.Writer, key admin.KeyReport) { printKeyPair(output, key.AccessKey, key.SecretKey) }
-	return setKeyAction(command, printText, func(ctx context.Context, client *admin.Client) (admin.KeyReport, error) {
+	printText := func(output io.Writer, key customeradmin.KeyReport) {
+		printKeyPair(output, key.AccessKey, key.SecretKey)
+	}
+	return setKeyAction(command, printText, func(ctx context.Context, client *admin.Client) (customeradmin.KeyReport, error) {
 		if err := config.ValidateName("--customer", request.Customer); err != nil {
-			return admin.KeyReport{}, err
+			return customeradmin.KeyReport{}, err
 		}
 		restrictOutputFile(command)
 		request.AccessKey, request.SecretKey = access.GenerateKeyPair()
@@ -115,13 +118,13 @@ func newKeyImportCommand() *cobra.Command {
 		Use: "import --customer NAME", Short: "Store the existing key in " + accessKeyVariable + " and " + secretKeyVariable,
 	}
 	request := addKeyFlags(command)
-	return setKeyAction(command, display.PrintKey, func(ctx context.Context, client *admin.Client) (admin.KeyReport, error) {
+	return setKeyAction(command, display.PrintKey, func(ctx context.Context, client *admin.Client) (customeradmin.KeyReport, error) {
 		if err := config.ValidateName("--customer", request.Customer); err != nil {
-			return admin.KeyReport{}, err
+			return customeradmin.KeyReport{}, err
 		}
 		request.AccessKey, request.SecretKey = os.Getenv(accessKeyVariable), os.Getenv(secretKeyVariable)
 		if request.AccessKey == "" || request.SecretKey == "" {
-			return admin.KeyReport{}, fmt.Errorf("set both %s and %s", accessKeyVariable, secretKeyVariable)
+			return customeradmin.KeyReport{}, fmt.Errorf("set both %s and %s", accessKeyVariable, secretKeyVariable)
 		}
 		return client.CreateKey(ctx, *request)
 	})
@@ -130,7 +133,7 @@ func newKeyImportCommand() *cobra.Command {
 func newKeyListCommand() *cobra.Command {
 	command := &cobra.Command{Use: "list", Short: "List keys and their grants, without secrets"}
 	customer := command.Flags().String("customer", "", "list only the keys of the customer with this `name`")
-	return setKeyAction(command, display.PrintKeys, func(ctx context.Context, client *admin.Client) ([]admin.KeyReport, error) {
+	return setKeyAction(command, display.PrintKeys, func(ctx context.Context, client *admin.Client) ([]customeradmin.KeyReport, error) {
 		return client.ListKeys(ctx, *customer)
 	})
 }
@@ -140,7 +143,7 @@ func newKeyGrantCommand() *cobra.Command {
 	var grant access.Grant
 	addGrantFlags(command, &grant)
 	_, _ = command.MarkFlagRequired("bucket"), command.MarkFlagRequired("rights")
-	setKeyAction(command, display.PrintKey, func(ctx context.Context, client *admin.Client) (admin.KeyReport, error) {
+	setKeyAction(command, display.PrintKey, func(ctx context.Context, client *admin.Client) (customeradmin.KeyReport, error) {
 		return client.SetGrant(ctx, command.Flags().Arg(0), grant)
 	}).Args = requireAccessKey
 	return command
@@ -148,7 +151,7 @@ func newKeyGrantCommand() *cobra.Command {
 
 func newKeyRevokeCommand() *cobra.Command {
 	command := &cobra.Command{Use: "revoke ACCESS_KEY", Short: "Disable a key permanently. Its customer keeps its buckets"}
-	setKeyAction(command, display.PrintKey, func(ctx context.Context, client *admin.Client) (admin.KeyReport, error) {
+	setKeyAction(command, display.PrintKey, func(ctx context.Context, client *admin.Client) (customeradmin.KeyReport, error) {
 		return client.RevokeKey(ctx, command.Flags().Arg(0))
 	}).Args = requireAccessKey
 	return command

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"restripe/internal/admin"
+	"restripe/internal/admin/nodeadmin"
 	"restripe/internal/cli/display"
 	"restripe/internal/cluster"
 	"restripe/internal/erasure"
@@ -139,7 +140,7 @@ func newSafeToStopCommand() *cobra.Command {
 
 func newMaintenanceStartCommand() *cobra.Command {
 	command := &cobra.Command{Use: "start", Short: "If it is safe to stop the nodes, move writes and leaders off them, and postpone their repair"}
-	var request admin.MaintenanceRequest
+	var request nodeadmin.MaintenanceRequest
 	command.Flags().DurationVar(&request.Duration, "duration", time.Hour, "time until the maintenance expires")
 	command.Flags().BoolVar(&request.ShouldWait, "wait", false, "wait until it is safe, instead of failing")
 	command.Flags().BoolVar(&request.IsForced, "force", false, "start even if it is not safe")

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"restripe/internal/admin"
+	"restripe/internal/admin/dataadmin"
 	"restripe/internal/cli/display"
 	"restripe/internal/cluster/redundancy"
 	"restripe/internal/metadata"
@@ -38,7 +39,7 @@ func newLocateCommand() *cobra.Command {
 
 func newDamagedCommand() *cobra.Command {
 	command := &cobra.Command{Use: "damaged", Short: "List the object versions that are below full redundancy"}
-	request := admin.DamageRequest{MinCondition: redundancy.Degraded}
+	request := dataadmin.DamageRequest{MinCondition: redundancy.Degraded}
 	command.Flags().IntVar(&request.Limit, "limit", 1000, "size of a page")
 	command.Flags().StringVar(&request.Cursor, "cursor", "", "continue after the page that printed this `cursor`")
 	isUnreadable := command.Flags().Bool("unreadable", false, "list only those that are unreadable, or may be")

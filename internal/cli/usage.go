@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"restripe/internal/admin"
+	"restripe/internal/admin/customeradmin"
 	"restripe/internal/cli/display"
 	"restripe/internal/cluster/usage"
 	"restripe/internal/config"
@@ -24,7 +25,7 @@ func parseDate(layout, text string) (time.Time, error) {
 	return date, nil
 }
 
-func addPeriodFlags(command *cobra.Command, query *admin.UsageQuery) {
+func addPeriodFlags(command *cobra.Command, query *customeradmin.UsageQuery) {
 	addDayFlag := func(name, description string, day *usage.Day) {
 		command.Flags().Func(name, description, func(text string) error {
 			date, err := parseDate(time.DateOnly, text)
@@ -48,7 +49,7 @@ func newUsageCommand() *cobra.Command {
 		Use:   "usage",
 		Short: "Show what customers and buckets store, and their byte-hours, requests and egress in a period",
 	}
-	var query admin.UsageQuery
+	var query customeradmin.UsageQuery
 	flags := command.Flags()
 	flags.StringVar(&query.Customer, "customer", "", "show only the customer with this `name`, and its buckets")
 	showsBuckets := flags.Bool("buckets", false, "add the buckets to the table; JSON and CSV always have them")
@@ -74,7 +75,7 @@ func newUsageCommand() *cobra.Command {
 		if *isCSV {
 			return display.WriteUsageCSV(command.OutOrStdout(), report, query.IncludesDays)
 		}
-		return printReport(command, *isJSON, report, func(output io.Writer, report *admin.UsageReport) {
+		return printReport(command, *isJSON, report, func(output io.Writer, report *customeradmin.UsageReport) {
 			display.PrintUsage(output, report, *showsBuckets || query.Customer != "", query.IncludesDays)
 		})
 	})

@@ -15,6 +15,8 @@ import (
 
 	"restripe/internal/admin"
 	"restripe/internal/admin/backup"
+	"restripe/internal/admin/certadmin"
+	"restripe/internal/admin/customeradmin"
 	"restripe/internal/base/qos"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
@@ -71,13 +73,13 @@ func TestRolesLimitAdministratorsAndNodes(t *testing.T) {
 		path := c.issueAdministrator(string(role), role)
 		client := c.openAdmin(path)
 		getError := func(_ any, err error) error { return err }
-		key := admin.KeyRequest{AccessKey: fmt.Sprint("ACCESS", index), SecretKey: "secret-key", Customer: "acme"}
+		key := customeradmin.KeyRequest{AccessKey: fmt.Sprint("ACCESS", index), SecretKey: "secret-key", Customer: "acme"}
 		key.Grant = access.Grant{Bucket: access.AllBuckets, Rights: access.AllRights}
 		// Each role may make the calls up to its own index.
 		errorsByRole := [][]error{{
 			getError(client.GetStatus(c.ctx)), getError(client.GetRecentStatus(c.ctx, time.Second)),
 			getError(client.GetNodeMetrics(c.ctx, node.settings.Name)), getError(client.ListCohorts(c.ctx, nil)),
-			getError(client.ListConversions(c.ctx, 1)), getError(client.GetUsage(c.ctx, admin.UsageQuery{})),
+			getError(client.ListConversions(c.ctx, 1)), getError(client.GetUsage(c.ctx, customeradmin.UsageQuery{})),
 			getError(client.ListNodes(c.ctx, selectNodes(node))), getError(client.ListAuditEvents(c.ctx, audit.Query{})),
 			getError(client.ListCertificates(c.ctx)), client.WaitUntilHealthy(c.ctx),
 		}, {
@@ -166,7 +168,7 @@ func TestRevocationReachesEveryNodeAndSurvivesRestore(t *testing.T) {
 	require.NoError(t, err)
 	certificates, err := c.admin.ListCertificates(c.ctx)
 	require.NoError(t, err)
-	require.Contains(t, certificates, admin.CertificateReport{
+	require.Contains(t, certificates, certadmin.CertificateReport{
 		Name: "leaked", Roles: []config.Role{config.RoleAdmin}, Serial: leaked.GetCredentials().GetSerial(), IsRevoked: true,
 	})
 }
@@ -211,10 +213,10 @@ func TestAuthorityRotatesUnderTraffic(t *testing.T) {
 			time.Sleep(pollInterval)
 		}
 	})
-	_, err = c.openAdmin(adminFile).RotateAuthority(c.ctx, "", admin.ReissueStep)
+	_, err = c.openAdmin(adminFile).RotateAuthority(c.ctx, "", certadmin.ReissueStep)
 	require.ErrorContains(t, err, "no rotation has begun")
-	for _, step := range []admin.RotationStep{admin.TrustStep, admin.ReissueStep, admin.DistrustStep, admin.CheckStep} {
-		if step != admin.TrustStep {
+	for _, step := range []certadmin.RotationStep{certadmin.TrustStep, certadmin.ReissueStep, certadmin.DistrustStep, certadmin.CheckStep} {
+		if step != certadmin.TrustStep {
 			ctx, cancel := context.WithTimeout(c.ctx, 1500*time.Millisecond)
 			_, err := c.openAdmin(adminFile).RotateAuthority(ctx, "", step)
 			cancel()
@@ -254,7 +256,7 @@ func TestAuditLogRecordsChangesAndSurvivesRestore(t *testing.T) {
 	c := startCluster(t, newClusterOptions(erasure.Nested, narrowProfile))
 	const secretKey = "a-secret-of-the-customer"
 	grant := access.Grant{Bucket: access.AllBuckets, Rights: access.AllRights}
-	request := admin.KeyRequest{AccessKey: "AUDITED", SecretKey: secretKey, Customer: "acme", Grant: grant}
+	request := customeradmin.KeyRequest{AccessKey: "AUDITED", SecretKey: secretKey, Customer: "acme", Grant: grant}
 	_, err := c.admin.CreateKey(c.ctx, request)
 	require.NoError(t, err)
 	_, err = c.admin.CreateKey(c.ctx, request)

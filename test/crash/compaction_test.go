@@ -18,7 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"restripe/internal/admin"
+	"restripe/internal/admin/statusadmin"
 	"restripe/internal/cluster"
 	"restripe/internal/control/allocator"
 	"restripe/internal/devtools/workload"
@@ -72,7 +72,7 @@ func TestCollectionPacksSmallObjectsAndRemovesDeletedBytes(t *testing.T) {
 	options.settings.VolumeSize = 4 * rowSize
 	c := startCluster(t, options)
 	objects := c.putObjects("small/", drawSizes(rand.New(rand.NewPCG(1, 1)), 250, 1, chunkSize))
-	require.Equal(t, admin.PackingStatus{UnpackedBytes: sumSizes(objects)}, c.getStatus().Packing, "nothing moves before the pack delay")
+	require.Equal(t, statusadmin.PackingStatus{UnpackedBytes: sumSizes(objects)}, c.getStatus().Packing, "nothing moves before the pack delay")
 
 	packed := c.collectGarbage()
 	require.Equal(t, sumSizes(objects), packed.Packing.PackedBytes)

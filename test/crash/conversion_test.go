@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/admin"
+	"restripe/internal/admin/waveadmin"
 	"restripe/internal/control/reporting"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata/volumemeta"
@@ -47,7 +47,7 @@ func TestBlockedCohortNeitherFailsNorRevertsAnother(t *testing.T) {
 	}
 	c.limitFreeSpace(0, c.storageNodes[:15]...)
 	convertCohort := func(cohort string) error {
-		started, err := c.admin.StartConversion(c.ctx, admin.ConversionRequest{Profile: narrowProfile, Cohorts: []string{cohort}})
+		started, err := c.admin.StartConversion(c.ctx, waveadmin.ConversionRequest{Profile: narrowProfile, Cohorts: []string{cohort}})
 		require.NoError(t, err)
 		_, err = c.admin.WaitForConversion(c.ctx, started, nil)
 		return err

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/admin"
+	"restripe/internal/admin/dataadmin"
 	"restripe/internal/cluster"
 	"restripe/internal/control/coordinator/wave"
 	"restripe/internal/devtools/workload"
@@ -52,7 +52,7 @@ func TestWritesSurviveTheLossOfADeclaredHost(t *testing.T) {
 	var holders []*testNode
 	c.waitUntil("a write has the wide profile", func() string {
 		objects = append(objects, c.putObjects(fmt.Sprintf("objects/%d/", len(objects)), []int64{rowSize})...)
-		var row admin.RowLocation
+		var row dataadmin.RowLocation
 		if row, holders = c.locateRowHolders(objects[len(objects)-1]); row.Profile != wideProfile.String() {
 			return row.Profile
 		}

@@ -10,14 +10,15 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/admin"
+	"restripe/internal/admin/statusadmin"
+	"restripe/internal/admin/waveadmin"
 	"restripe/internal/control/coordinator/sweep"
 	"restripe/internal/devtools/workload"
 	"restripe/internal/metadata"
 	"restripe/internal/placement"
 )
 
-func (c *testCluster) getStatus() *admin.Status {
+func (c *testCluster) getStatus() *statusadmin.Status {
 	c.t.Helper()
 	status, err := c.admin.GetStatus(c.ctx)
 	require.NoError(c.t, err)
@@ -25,11 +26,11 @@ func (c *testCluster) getStatus() *admin.Status {
 }
 
 // collectGarbage also requires that all packing and compaction has succeeded.
-func (c *testCluster) collectGarbage() *admin.Status {
+func (c *testCluster) collectGarbage() *statusadmin.Status {
 	c.t.Helper()
 	require.NoError(c.t, c.admin.CollectGarbage(c.ctx, true))
 	status := c.getStatus()
-	require.Equal(c.t, admin.PackingStatus{PackedBytes: status.Packing.PackedBytes, CompactedBytes: status.Packing.CompactedBytes}, status.Packing)
+	require.Equal(c.t, statusadmin.PackingStatus{PackedBytes: status.Packing.PackedBytes, CompactedBytes: status.Packing.CompactedBytes}, status.Packing)
 	return status
 }
 
@@ -124,11 +125,11 @@ func (c *testCluster) limitFreeSpace(freeBytes int64, nodes ...*testNode) {
 	}
 }
 
-func (c *testCluster) requireBlockedBySpace(started *admin.ConversionReport) *admin.ConversionReport {
+func (c *testCluster) requireBlockedBySpace(started *waveadmin.ConversionReport) *waveadmin.ConversionReport {
 	c.t.Helper()
 	report, err := c.admin.WaitForConversion(c.ctx, started, nil)
 	require.ErrorContains(c.t, err, "no space")
-	require.Equal(c.t, admin.ConversionBlocked, report.State)
+	require.Equal(c.t, waveadmin.ConversionBlocked, report.State)
 	for _, blocked := range report.Blocked {
 		require.Regexp(c.t, `^no space: node n\d+.* \d+ bytes`, blocked.Reason)
 	}

@@ -20,6 +20,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/admin"
+	"restripe/internal/admin/configadmin"
+	"restripe/internal/admin/statusadmin"
+	"restripe/internal/admin/waveadmin"
 	"restripe/internal/base/clock"
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/mapclient"
@@ -148,7 +151,7 @@ func (c *testCluster) initializeCluster(adminSettings config.Admin, nodes []*tes
 	}
 	target := c.getTarget()
 	c.createClients(adminSettings, target)
-	require.NoError(c.t, c.admin.InitializeCluster(c.ctx, admin.InitRequest{Settings: c.settings, AccessKey: target.AccessKey, SecretKey: target.SecretKey}))
+	require.NoError(c.t, c.admin.InitializeCluster(c.ctx, configadmin.InitRequest{Settings: c.settings, AccessKey: target.AccessKey, SecretKey: target.SecretKey}))
 	c.waitUntilReady(nodes)
 	require.NoError(c.t, c.s3.CreateBucket(c.ctx))
 	if c.settings.RangeSplitObjects == 0 {
@@ -282,9 +285,9 @@ func (c *testCluster) putObjects(keyPrefix string, sizes []int64) []workload.Obj
 	return objects
 }
 
-func (c *testCluster) startConversion(profile erasure.Profile) *admin.ConversionReport {
+func (c *testCluster) startConversion(profile erasure.Profile) *waveadmin.ConversionReport {
 	c.t.Helper()
-	started, err := c.admin.StartConversion(c.ctx, admin.ConversionRequest{Profile: profile})
+	started, err := c.admin.StartConversion(c.ctx, waveadmin.ConversionRequest{Profile: profile})
 	require.NoError(c.t, err)
 	return started
 }
@@ -294,7 +297,7 @@ func (c *testCluster) waitUntilConversionFinished() {
 	c.t.Helper()
 	c.waitUntil("the wave finishes", func() string {
 		report, err := c.admin.GetConversion(c.ctx)
-		if err == nil && report.State == admin.ConversionFinished {
+		if err == nil && report.State == waveadmin.ConversionFinished {
 			return ""
 		}
 		return fmt.Sprintf("%+v, error %v", report, err)
@@ -302,7 +305,7 @@ func (c *testCluster) waitUntilConversionFinished() {
 }
 
 // finishConversion waits for the wave and for repair, and checks that all data is in profile at full redundancy.
-func (c *testCluster) finishConversion(started *admin.ConversionReport, profile erasure.Profile) {
+func (c *testCluster) finishConversion(started *waveadmin.ConversionReport, profile erasure.Profile) {
 	c.t.Helper()
 	_, err := c.admin.WaitForConversion(c.ctx, started, nil)
 	require.NoError(c.t, err)
@@ -310,13 +313,13 @@ func (c *testCluster) finishConversion(started *admin.ConversionReport, profile 
 	require.Equal(c.t, map[string]int64{profile.String(): status.LogicalBytes}, status.LogicalBytesByProfile)
 }
 
-func (c *testCluster) waitUntilHealthy() *admin.Status {
+func (c *testCluster) waitUntilHealthy() *statusadmin.Status {
 	c.t.Helper()
 	return c.waitUntilTolerance(3)
 }
 
 // waitUntilTolerance waits for a healthy cluster, in which all data must survive lossCount losses.
-func (c *testCluster) waitUntilTolerance(lossCount int) *admin.Status {
+func (c *testCluster) waitUntilTolerance(lossCount int) *statusadmin.Status {
 	c.t.Helper()
 	require.NoError(c.t, c.admin.WaitUntilHealthy(c.ctx))
 	status, err := c.admin.GetStatus(c.ctx)

@@ -9,7 +9,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/admin"
+	"restripe/internal/admin/dataadmin"
 	"restripe/internal/cluster/redundancy"
 	"restripe/internal/config"
 	"restripe/internal/devtools/workload"
@@ -124,7 +124,7 @@ func (c *testCluster) locateFirstRow(object workload.Object) (*volumemeta.Volume
 }
 
 // locateRowHolders returns the first row of object, and the node of each of its chunks.
-func (c *testCluster) locateRowHolders(object workload.Object) (admin.RowLocation, []*testNode) {
+func (c *testCluster) locateRowHolders(object workload.Object) (dataadmin.RowLocation, []*testNode) {
 	location, err := c.admin.LocateObject(c.ctx, c.getTarget().Bucket, object.Key, "")
 	require.NoError(c.t, err)
 	var holders []*testNode
@@ -146,7 +146,7 @@ func (c *testCluster) moveObjects(objects []workload.Object) {
 
 func (c *testCluster) requireUnreadable(expected []workload.Object) {
 	c.t.Helper()
-	report, err := c.admin.ListDamagedObjects(c.ctx, admin.DamageRequest{MinCondition: redundancy.Degraded, Limit: 1000})
+	report, err := c.admin.ListDamagedObjects(c.ctx, dataadmin.DamageRequest{MinCondition: redundancy.Degraded, Limit: 1000})
 	require.NoError(c.t, err)
 	var keys, expectedKeys []string
 	for _, object := range report.Objects {

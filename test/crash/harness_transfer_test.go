@@ -19,7 +19,7 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/admin"
+	"restripe/internal/admin/customeradmin"
 	"restripe/internal/control/ranges/rangestest"
 	"restripe/internal/devtools/workload"
 	"restripe/internal/erasure"
@@ -271,7 +271,7 @@ func (c *transferCluster) installCallBlocker() *callBlocker {
 
 func (c *transferCluster) requireUsage(expected metadata.BucketUsage) {
 	c.t.Helper()
-	report, err := c.admin.GetUsage(c.ctx, admin.UsageQuery{})
+	report, err := c.admin.GetUsage(c.ctx, customeradmin.UsageQuery{})
 	require.NoError(c.t, err)
 	var total metadata.BucketUsage
 	for _, customer := range report.Customers {

@@ -14,7 +14,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/admin"
+	"restripe/internal/admin/configadmin"
+	"restripe/internal/admin/statusadmin"
 	"restripe/internal/base/clock"
 	"restripe/internal/base/errkind"
 	"restripe/internal/control/coordinator/liveness"
@@ -121,7 +122,7 @@ func TestMovesOfSecondGroupDestroyNothing(t *testing.T) {
 }
 
 // describeMissingRefusal returns "" once status reports a refused lineage with each of subjects.
-func describeMissingRefusal(status *admin.Status, subjects ...string) string {
+func describeMissingRefusal(status *statusadmin.Status, subjects ...string) string {
 	lines := slices.Concat(status.Problems, status.Warnings)
 	for _, subject := range subjects {
 		if !slices.ContainsFunc(lines, func(line string) bool { return strings.Contains(line, subject) && strings.Contains(line, "lineage") }) {
@@ -169,7 +170,7 @@ func TestOnlyNodeOfAClusterRecoversOnlyBesideNewNodes(t *testing.T) {
 	voter.startServer()
 	target := c.getTarget()
 	c.createClients(adminSettings, target)
-	request := admin.InitRequest{Settings: c.settings, AccessKey: target.AccessKey, SecretKey: target.SecretKey}
+	request := configadmin.InitRequest{Settings: c.settings, AccessKey: target.AccessKey, SecretKey: target.SecretKey}
 	require.NoError(t, c.admin.InitializeCluster(c.ctx, request))
 	c.waitUntilReady([]*testNode{voter})
 	c.stopNodes(voter)

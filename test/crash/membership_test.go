@@ -12,7 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/admin"
+	"restripe/internal/admin/statusadmin"
 	"restripe/internal/cluster"
 	"restripe/internal/erasure"
 	"restripe/internal/server"
@@ -25,7 +25,7 @@ func (c *testCluster) selectFollower() *testNode {
 	require.NoError(c.t, err)
 	candidates := c.metadataNodes[1:]
 	return candidates[slices.IndexFunc(candidates, func(node *testNode) bool {
-		return !slices.ContainsFunc(status.Tablets, func(entry admin.TabletStatus) bool { return entry.Leader == node.settings.Name })
+		return !slices.ContainsFunc(status.Tablets, func(entry statusadmin.TabletStatus) bool { return entry.Leader == node.settings.Name })
 	})]
 }
 

@@ -9,7 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/admin"
+	"restripe/internal/admin/configadmin"
 	"restripe/internal/base/errkind"
 	"restripe/internal/config"
 	"restripe/internal/control/coordinator/liveness"
@@ -198,7 +198,7 @@ func TestInitNamesASeedWithShardsOfAnEarlierCluster(t *testing.T) {
 		require.NoError(t, node.formatDisk())
 	}
 	c.startMetadataServers()
-	err := c.admin.InitializeCluster(c.ctx, admin.InitRequest{Settings: c.settings, AccessKey: "key", SecretKey: "secret"})
+	err := c.admin.InitializeCluster(c.ctx, configadmin.InitRequest{Settings: c.settings, AccessKey: "key", SecretKey: "secret"})
 	require.ErrorIs(t, err, errkind.Conflict)
 	require.ErrorContains(t, err, "has the identity or the shards of an initialized cluster")
 }

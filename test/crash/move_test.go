@@ -20,6 +20,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/admin"
+	"restripe/internal/admin/nodeadmin"
+	"restripe/internal/admin/statusadmin"
 	"restripe/internal/cluster"
 	"restripe/internal/control/replicaset"
 	"restripe/internal/devtools/workload"
@@ -303,7 +305,7 @@ func TestPlannedHandoverMovesNoRowTwiceAndAddsNoWork(t *testing.T) {
 	leader := c.findObjectTabletLeader()
 	maintenanceErrs := make(chan error, 1)
 	go func() {
-		request := admin.MaintenanceRequest{IsForced: true, Duration: time.Hour}
+		request := nodeadmin.MaintenanceRequest{IsForced: true, Duration: time.Hour}
 		request.Names = []string{leader.settings.Name}
 		_, err := c.admin.StartMaintenance(c.ctx, request, func(string) {})
 		maintenanceErrs <- err
@@ -316,7 +318,7 @@ func TestPlannedHandoverMovesNoRowTwiceAndAddsNoWork(t *testing.T) {
 	require.NotSame(t, leader, c.findObjectTabletLeader())
 
 	require.Len(t, listDestinations(), rowCount)
-	expected := admin.PackingStatus{PackedBytes: sumSizes(objects), UnpackedBytes: sumSizes(laterObjects)}
+	expected := statusadmin.PackingStatus{PackedBytes: sumSizes(objects), UnpackedBytes: sumSizes(laterObjects)}
 	require.Equal(t, expected, c.getStatus().Packing)
 	require.NoError(t, c.s3.VerifyObjects(c.ctx, slices.Concat(objects, laterObjects)))
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/admin"
+	"restripe/internal/admin/dataadmin"
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/redundancy"
 	"restripe/internal/control/reporting"
@@ -38,7 +38,7 @@ func (c *testCluster) partitionByReadability(objects []workload.Object) (readabl
 			unreadable, expectedKeys = append(unreadable, object), append(expectedKeys, object.Key)
 		}
 	}
-	report, err := c.admin.ListDamagedObjects(c.ctx, admin.DamageRequest{MinCondition: redundancy.Unverified, Limit: len(objects)})
+	report, err := c.admin.ListDamagedObjects(c.ctx, dataadmin.DamageRequest{MinCondition: redundancy.Unverified, Limit: len(objects)})
 	require.NoError(c.t, err)
 	for _, object := range report.Objects {
 		listedKeys = append(listedKeys, object.Key)

@@ -15,7 +15,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/admin"
+	"restripe/internal/admin/configadmin"
+	"restripe/internal/admin/dataadmin"
 	"restripe/internal/base/topology"
 	"restripe/internal/config"
 	"restripe/internal/control/coordinator/liveness"
@@ -83,7 +84,7 @@ func TestRowsOnLaterNodesSurviveReleaseAndReturnInSecondRestore(t *testing.T) {
 	require.NoError(t, c.s3.VerifyObjects(c.ctx, objects))
 }
 
-func (c *testCluster) corruptChunk(node *testNode, row admin.RowLocation, chunk admin.ChunkLocation) {
+func (c *testCluster) corruptChunk(node *testNode, row dataadmin.RowLocation, chunk dataadmin.ChunkLocation) {
 	names := slices.Collect(maps.Keys(node.shardDisk.ListFileStates()))
 	name := names[slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, chunk.Shard+".") })]
 	require.NoError(c.t, node.shardDisk.CorruptByte(filepath.Join(node.settings.Directory, config.ShardSubdirectory, name), shardstore.GetBlockOffset(row.Block)))
@@ -199,7 +200,7 @@ func TestInitRefusesInterruptedRestore(t *testing.T) {
 	require.NoError(t, tablet.BootstrapInEpoch(c.ctx, c.client.RPC, metadata.RootTablet, members, 1))
 	c.stopNodes(c.metadataNodes...)
 	c.startMetadataServers()
-	err := c.admin.InitializeCluster(c.ctx, admin.InitRequest{Settings: c.settings, AccessKey: "access", SecretKey: "secret"})
+	err := c.admin.InitializeCluster(c.ctx, configadmin.InitRequest{Settings: c.settings, AccessKey: "access", SecretKey: "secret"})
 	require.ErrorContains(t, err, "a restore of the metadata has not finished")
 }
 

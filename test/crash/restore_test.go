@@ -13,7 +13,7 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/admin"
+	"restripe/internal/admin/dataadmin"
 	"restripe/internal/config"
 	"restripe/internal/devtools/workload"
 	"restripe/internal/erasure"
@@ -105,7 +105,7 @@ func (c *testCluster) waitUntilPacked(objects []workload.Object) {
 }
 
 // punchChunk frees one chunk of row on a node that is stopped.
-func (c *testCluster) punchChunk(node *testNode, row admin.RowLocation, chunk admin.ChunkLocation) {
+func (c *testCluster) punchChunk(node *testNode, row dataadmin.RowLocation, chunk dataadmin.ChunkLocation) {
 	c.t.Helper()
 	store, err := shardstore.Open(shardstore.Options{
 		Directory: filepath.Join(node.settings.Directory, config.ShardSubdirectory), JournalDirectory: filepath.Join(node.settings.Directory, "journal"), FileSystem: node.shardDisk,

@@ -9,7 +9,8 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/admin"
+	"restripe/internal/admin/customeradmin"
+	"restripe/internal/admin/dataadmin"
 	"restripe/internal/cluster/access"
 	"restripe/internal/cluster/redundancy"
 	"restripe/internal/metadata"
@@ -63,7 +64,7 @@ func TestDamageReportIsExactWhileKeysMoveBetweenItsPages(t *testing.T) {
 	}
 	c.stopNodes(c.storageNodes[0])
 	var listed []string
-	for request := (admin.DamageRequest{MinCondition: redundancy.Degraded, Limit: 2}); ; {
+	for request := (dataadmin.DamageRequest{MinCondition: redundancy.Degraded, Limit: 2}); ; {
 		report, err := c.admin.ListDamagedObjects(c.ctx, request)
 		require.NoError(t, err)
 		for _, object := range report.Objects {
@@ -115,7 +116,7 @@ func TestPurgeCountsLockedVersionsOnceIfANullVersionEndsAPage(t *testing.T) {
 	owner := c.waitForIdleBucket().Owner
 	_, err := c.admin.ChangeCustomer(c.ctx, access.CustomerChange{Name: owner, IsSuspended: new(true)})
 	require.NoError(t, err)
-	report, err := c.admin.PurgeCustomer(c.ctx, owner, func(admin.PurgeReport) {})
+	report, err := c.admin.PurgeCustomer(c.ctx, owner, func(customeradmin.PurgeReport) {})
 	require.NoError(t, err)
 	require.EqualValues(t, pageSize-lockedCount+1, report.DeletedVersionCount)
 	require.Len(t, report.LockedBuckets, 1)

@@ -15,7 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/admin"
+	"restripe/internal/admin/dataadmin"
 	"restripe/internal/cluster/redundancy"
 	"restripe/internal/control/ranges/rangestest"
 	"restripe/internal/devtools/workload"
@@ -339,7 +339,7 @@ func TestDamageReportListsEachForeignContentOnce(t *testing.T) {
 	c.stopNodes(c.storageNodes[0])
 	for _, limit := range []int{1, 3, 100} {
 		var listed []string
-		for request := (admin.DamageRequest{MinCondition: redundancy.Degraded, Limit: limit}); ; {
+		for request := (dataadmin.DamageRequest{MinCondition: redundancy.Degraded, Limit: limit}); ; {
 			report, err := c.admin.ListDamagedObjects(c.ctx, request)
 			require.NoError(t, err)
 			require.LessOrEqual(t, len(report.Objects), limit)
@@ -353,7 +353,7 @@ func TestDamageReportListsEachForeignContentOnce(t *testing.T) {
 		}
 		require.ElementsMatch(t, expected, listed, "limit %d", limit)
 	}
-	report, err := c.admin.ListDamagedObjects(c.ctx, admin.DamageRequest{MinCondition: redundancy.Unreadable, Limit: 1})
+	report, err := c.admin.ListDamagedObjects(c.ctx, dataadmin.DamageRequest{MinCondition: redundancy.Unreadable, Limit: 1})
 	require.NoError(t, err)
 	require.Empty(t, report.Objects)
 }

@@ -13,6 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/admin"
+	"restripe/internal/admin/configadmin"
+	"restripe/internal/admin/statusadmin"
 	"restripe/internal/base/clock"
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/mapclient"
@@ -86,7 +88,7 @@ func startCluster(tb testing.TB, options clusterOptions) *scaleCluster {
 	tb.Cleanup(c.client.RPC.Close)
 	c.gateway = object.NewStore(c.client, 0)
 	c.runAsAdmin("start-s", func(ctx context.Context, client *admin.Client) error {
-		request := admin.InitRequest{Settings: metadata.NewDefaultSettings(), AccessKey: accessKey, SecretKey: secretKey}
+		request := configadmin.InitRequest{Settings: metadata.NewDefaultSettings(), AccessKey: accessKey, SecretKey: secretKey}
 		request.Settings.TabletCount = options.tabletCount
 		if options.bucketCount == 0 {
 			// The scenarios import records into all tablets, as a hashed bucket has them.
@@ -162,12 +164,12 @@ func (c *scaleCluster) runAsAdmin(metric string, action func(context.Context, *a
 	})
 }
 
-func (c *scaleCluster) measureStatus(metric string) (status *admin.Status) {
+func (c *scaleCluster) measureStatus(metric string) (status *statusadmin.Status) {
 	c.runAsAdmin(metric, func(ctx context.Context, client *admin.Client) (err error) {
 		status, err = client.GetStatus(ctx)
 		return err
 	})
-	answeredTablets := slices.DeleteFunc(slices.Clone(status.Tablets), func(entry admin.TabletStatus) bool { return entry.Leader == "" })
+	answeredTablets := slices.DeleteFunc(slices.Clone(status.Tablets), func(entry statusadmin.TabletStatus) bool { return entry.Leader == "" })
 	reportMetric(c.tb, float64(len(status.Tablets)-len(answeredTablets)), strings.TrimSuffix(metric, "-s")+"-unanswered-tablets")
 	return status
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/admin"
+	"restripe/internal/admin/waveadmin"
 	"restripe/internal/base/codec"
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/mapclient"
@@ -159,8 +160,8 @@ func (c *controlPlane) measureFailover() {
 
 // startWave starts to merge one cohort.
 func (c *controlPlane) startWave() {
-	request := admin.ConversionRequest{Profile: erasure.Profile{DataCount: 12, ParityCount: 3}, Cohorts: []string{formatCohortName(0)}}
-	var plan *admin.ConversionReport
+	request := waveadmin.ConversionRequest{Profile: erasure.Profile{DataCount: 12, ParityCount: 3}, Cohorts: []string{formatCohortName(0)}}
+	var plan *waveadmin.ConversionReport
 	c.runAsAdmin("dry-run-s", func(ctx context.Context, client *admin.Client) (err error) {
 		plan, err = client.PlanConversion(ctx, request)
 		return err

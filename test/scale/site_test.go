@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"restripe/internal/admin"
+	"restripe/internal/admin/waveadmin"
 	"restripe/internal/base/clock"
 	"restripe/internal/cluster"
 	"restripe/internal/control/reporting"
@@ -210,12 +211,12 @@ func (s *site) newWave(profile erasure.Profile) func(context.Context) error {
 	}
 }
 
-func (s *site) startWave(ctx context.Context, profile erasure.Profile) (*admin.ConversionReport, error) {
-	return s.admin.StartConversion(ctx, admin.ConversionRequest{Profile: profile, Cohorts: []string{formatCohortName(0)}})
+func (s *site) startWave(ctx context.Context, profile erasure.Profile) (*waveadmin.ConversionReport, error) {
+	return s.admin.StartConversion(ctx, waveadmin.ConversionRequest{Profile: profile, Cohorts: []string{formatCohortName(0)}})
 }
 
-func (s *site) waitForWave(ctx context.Context, started *admin.ConversionReport) error {
-	_, err := s.admin.WaitForConversion(ctx, started, func(*admin.ConversionReport) {})
+func (s *site) waitForWave(ctx context.Context, started *waveadmin.ConversionReport) error {
+	_, err := s.admin.WaitForConversion(ctx, started, func(*waveadmin.ConversionReport) {})
 	return err
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/admin"
+	"restripe/internal/admin/statusadmin"
 	"restripe/internal/cluster"
 	"restripe/internal/metadata"
 	"restripe/internal/tablet"
@@ -30,7 +31,7 @@ func TestStatusOfLargeCluster(t *testing.T) {
 	for _, node := range storageNodes {
 		require.Equal(t, node.Epoch, c.client.GetMap().Nodes[node.ID].Epoch, node.Name)
 	}
-	status := c.waitForStatus(func(status *admin.Status) bool { return len(status.Problems) == 0 })
+	status := c.waitForStatus(func(status *statusadmin.Status) bool { return len(status.Problems) == 0 })
 	require.Equal(t, c.volumeCount, status.VolumeCount)
 	require.Len(t, status.Tablets, 1+c.tabletCount)
 
@@ -41,7 +42,7 @@ func TestStatusOfLargeCluster(t *testing.T) {
 	c.signalProcesses(syscall.SIGSTOP, lateServers)
 	late := c.measureStatus("late-status-s")
 	c.signalProcesses(syscall.SIGCONT, lateServers)
-	if !slices.ContainsFunc(late.Nodes, func(node admin.NodeStatus) bool { return node.State != "up" }) {
+	if !slices.ContainsFunc(late.Nodes, func(node statusadmin.NodeStatus) bool { return node.State != "up" }) {
 		require.Equal(t, status.Outages, late.Outages)
 		require.False(t, late.IsFaultToleranceKnown)
 		require.GreaterOrEqual(t, late.MinFaultTolerance, 0)
@@ -49,11 +50,11 @@ func TestStatusOfLargeCluster(t *testing.T) {
 	require.False(t, late.IsHealthy)
 	require.Positive(t, late.StaleTabletCount)
 	require.Equal(t, status.LogicalBytes, late.LogicalBytes)
-	c.waitForStatus(func(status *admin.Status) bool { return len(status.Problems) == 0 })
+	c.waitForStatus(func(status *statusadmin.Status) bool { return len(status.Problems) == 0 })
 
 	// Every status that follows the death of a node has a problem, whether or not the map and the summaries reflect it yet.
 	c.singleNode.killNodes()
-	c.waitForStatus(func(status *admin.Status) bool {
+	c.waitForStatus(func(status *statusadmin.Status) bool {
 		require.NotEmpty(t, status.Problems)
 		return status.RepairVolumeCount > 0
 	})
@@ -62,7 +63,7 @@ func TestStatusOfLargeCluster(t *testing.T) {
 	for _, victim := range victims {
 		victim.killNodes()
 	}
-	status = c.waitForStatus(func(status *admin.Status) bool {
+	status = c.waitForStatus(func(status *statusadmin.Status) bool {
 		return slices.ContainsFunc(status.Problems, func(problem string) bool {
 			namesAllVictims := !slices.ContainsFunc(victims, func(victim *process) bool { return !strings.Contains(problem, victim.nodes[0].Name) })
 			return strings.HasPrefix(problem, fmt.Sprintf("tablet %d has no quorum without", id)) && namesAllVictims
@@ -88,7 +89,7 @@ func (c *controlPlane) requireStatusWithoutDelegate() {
 			c.signalProcesses(syscall.SIGSTOP, delegate)
 			status, err := client.GetStatus(ctx)
 			c.signalProcesses(syscall.SIGCONT, delegate)
-			c.waitForStatus(func(status *admin.Status) bool { return len(status.Problems) == 0 })
+			c.waitForStatus(func(status *statusadmin.Status) bool { return len(status.Problems) == 0 })
 			return err == nil && slices.Contains(status.Unknowns, expected), err
 		})
 	})
@@ -101,7 +102,7 @@ func (c *scaleCluster) signalProcesses(signal syscall.Signal, processes []*proce
 }
 
 // waitForStatus returns the first status for which isExpected holds.
-func (c *scaleCluster) waitForStatus(isExpected func(*admin.Status) bool) (status *admin.Status) {
+func (c *scaleCluster) waitForStatus(isExpected func(*statusadmin.Status) bool) (status *statusadmin.Status) {
 	c.runAsAdmin("status-wait-s", func(ctx context.Context, client *admin.Client) error {
 		return waitUntil(ctx, func() (isDone bool, err error) {
 			status, err = client.GetStatus(ctx)

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/admin"
+	"restripe/internal/admin/waveadmin"
 	"restripe/internal/devtools/simulation"
 )
 
@@ -32,7 +32,7 @@ func TestAdviceRetunesCohortsThroughAYear(t *testing.T) {
 	assert.Positive(t, report.RepairNetworkBytes)
 	assert.Less(t, report.GetMeanOverhead(), 1.4)
 	require.Len(t, report.Waves, 4)
-	assert.Equal(t, admin.ConversionFinished, report.Waves[0].State)
+	assert.Equal(t, waveadmin.ConversionFinished, report.Waves[0].State)
 	_, minimum, _ := report.SumWaves()
 	assert.Less(t, float64(report.ConversionNetworkBytes), maxByteRatio*float64(minimum.NetworkBytes))
 }

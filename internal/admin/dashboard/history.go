@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"restripe/internal/admin"
+	"restripe/internal/admin/waveadmin"
 	"restripe/internal/telemetry"
 )
 
@@ -19,7 +19,7 @@ const (
 // sample is the counters at one poll.
 type sample struct {
 	time              time.Time
-	wave              *admin.ConversionReport
+	wave              *waveadmin.ConversionReport
 	capBytesPerSecond float64
 	repairVolumeCount int
 	// reads is the sum over all gateways since the first poll.
@@ -67,7 +67,7 @@ func derivePoint(window []sample) point {
 	var reads telemetry.ReadLatency
 	reads.AddIncrease(last.reads, window[0].reads)
 	derived := point{Time: last.time, ReadP99Seconds: reads.EstimateQuantile(0.99), ReadCount: reads.CountReads(), RepairVolumeCount: last.repairVolumeCount}
-	if last.wave == nil || last.wave.State == admin.ConversionFinished || last.wave.State == admin.ConversionCancelled {
+	if last.wave == nil || last.wave.State == waveadmin.ConversionFinished || last.wave.State == waveadmin.ConversionCancelled {
 		return derived
 	}
 	derived.CapBytesPerSecond = &last.capBytesPerSecond
@@ -87,8 +87,8 @@ func derivePoint(window []sample) point {
 // Bytes advance steadily, but run out before the last volumes have committed and retired. The count of volumes covers
 // those, but overstates the time while volumes are partly built. So it counts only up to the time in which their
 // transfers could be repeated from the start.
-func estimateRemainingSeconds(earlier, later *admin.ConversionReport, seconds float64) float64 {
-	if later.State != admin.ConversionRunning {
+func estimateRemainingSeconds(earlier, later *waveadmin.ConversionReport, seconds float64) float64 {
+	if later.State != waveadmin.ConversionRunning {
 		return 0
 	}
 	extrapolate := func(remaining, progress int64) float64 {

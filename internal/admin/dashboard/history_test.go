@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/admin"
+	"restripe/internal/admin/waveadmin"
 	"restripe/internal/base/timewindow"
 	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/telemetry"
@@ -43,14 +43,14 @@ func TestReadP99CoversAllGatewaysInWindow(t *testing.T) {
 }
 
 func TestWaveRateAndTimeLeft(t *testing.T) {
-	const running = admin.ConversionRunning
-	newWave := func(id uint64, state string, convertedBytes, networkBytes, minimumBytes int64) *admin.ConversionReport {
-		return &admin.ConversionReport{
+	const running = waveadmin.ConversionRunning
+	newWave := func(id uint64, state string, convertedBytes, networkBytes, minimumBytes int64) *waveadmin.ConversionReport {
+		return &waveadmin.ConversionReport{
 			WaveID: id, State: state, LogicalBytes: 1000, ConvertedBytes: convertedBytes,
 			Measured: volumemeta.Traffic{NetworkBytes: networkBytes}, Minimum: volumemeta.Traffic{NetworkBytes: minimumBytes},
 		}
 	}
-	withVolumes := func(wave *admin.ConversionReport, volumeCount int) *admin.ConversionReport {
+	withVolumes := func(wave *waveadmin.ConversionReport, volumeCount int) *waveadmin.ConversionReport {
 		wave.RemainingVolumeCount = volumeCount
 		return wave
 	}
@@ -58,15 +58,15 @@ func TestWaveRateAndTimeLeft(t *testing.T) {
 	inWindow := newWave(1, running, 0, 150, 600)
 	inWindow.Window = timewindow.Window{StartMinute: 23 * 60, EndMinute: 1}
 	for name, test := range map[string]struct {
-		earlier, later                *admin.ConversionReport
+		earlier, later                *waveadmin.ConversionReport
 		expectedRate, expectedSeconds *float64
 	}{
 		"split":             {newWave(1, running, 0, 100, 600), newWave(1, running, 0, 200, 600), new(10.0), new(40.0)},
 		"merge":             {newWave(1, running, 100, 0, 0), newWave(1, running, 400, 0, 0), new(0.0), new(20.0)},
 		"above the minimum": {newWave(1, running, 400, 600, 600), newWave(1, running, 500, 800, 600), new(20.0), nil},
 		"stalled":           {newWave(1, running, 0, 100, 600), newWave(1, running, 0, 100, 600), new(0.0), nil},
-		"paused":            {newWave(1, running, 0, 100, 600), newWave(1, admin.ConversionPaused, 0, 200, 600), new(10.0), nil},
-		"finished":          {newWave(1, running, 0, 100, 600), newWave(1, admin.ConversionFinished, 1000, 600, 600), nil, nil},
+		"paused":            {newWave(1, running, 0, 100, 600), newWave(1, waveadmin.ConversionPaused, 0, 200, 600), new(10.0), nil},
+		"finished":          {newWave(1, running, 0, 100, 600), newWave(1, waveadmin.ConversionFinished, 1000, 600, 600), nil, nil},
 		"next wave":         {newWave(1, running, 0, 100, 600), newWave(2, running, 0, 200, 600), nil, nil},
 		"window":            {newWave(1, running, 0, 100, 600), inWindow, new(5.0), new(90.0 + (23*60-1)*60)},
 		"last volumes": {

@@ -3,13 +3,14 @@ package dashboard
 import (
 	"github.com/prometheus/client_golang/prometheus"
 
-	"restripe/internal/admin"
+	"restripe/internal/admin/statusadmin"
+	"restripe/internal/admin/waveadmin"
 	"restripe/internal/metadata/volumemeta"
 )
 
 var waveStates = []string{
-	admin.ConversionRunning, admin.ConversionWaiting, admin.ConversionPaused, admin.ConversionBlocked,
-	admin.ConversionCancelled, admin.ConversionFinished,
+	waveadmin.ConversionRunning, waveadmin.ConversionWaiting, waveadmin.ConversionPaused, waveadmin.ConversionBlocked,
+	waveadmin.ConversionCancelled, waveadmin.ConversionFinished,
 }
 
 // clusterCollector exports the monitor's snapshot. No label names a node, rack, tablet or volume, so the number of
@@ -55,7 +56,7 @@ func convertBool(isTrue bool) float64 {
 	return 0
 }
 
-func (gauges gaugeWriter) writeStatus(status *admin.Status) {
+func (gauges gaugeWriter) writeStatus(status *statusadmin.Status) {
 	gauges.write("restripe_cluster_healthy", "1 if every volume and tablet is at full redundancy, and there is no outage.", convertBool(status.IsHealthy), nil)
 	gauges.write("restripe_cluster_outage", "1 if no gateway is available, or reads or writes are refused.", convertBool(len(status.Outages) > 0), nil)
 	gauges.write("restripe_min_fault_tolerance", "Further node losses that every object survives. Negative if some data is unreadable.", float64(status.MinFaultTolerance), nil)
@@ -89,13 +90,13 @@ func (gauges gaugeWriter) writeStatus(status *admin.Status) {
 	}
 	var degradedCount float64
 	for _, tablet := range status.Tablets {
-		degradedCount += convertBool(!tablet.IsHealthy && tablet.Health != admin.HealthUnknown)
+		degradedCount += convertBool(!tablet.IsHealthy && tablet.Health != statusadmin.HealthUnknown)
 	}
 	gauges.write("restripe_degraded_tablets", "Metadata tablets that lack a current replica.", degradedCount, nil)
 }
 
 // writeGaps says how far the figures of writeStatus are current and complete.
-func (gauges gaugeWriter) writeGaps(status *admin.Status) {
+func (gauges gaugeWriter) writeGaps(status *statusadmin.Status) {
 	gauges.write("restripe_cluster_unknown", "1 if the state of some node or tablet is unknown.",
 		convertBool(len(status.Unknowns) > 0), nil)
 	gauges.write("restripe_stale_tablets", "Tablets without current figures.", float64(status.StaleTabletCount), nil)
@@ -107,7 +108,7 @@ func (gauges gaugeWriter) writeGaps(status *admin.Status) {
 		float64(status.UnavailableTabletCount), nil)
 }
 
-func (gauges gaugeWriter) writeNodeWarnings(nodes []admin.NodeStatus) {
+func (gauges gaugeWriter) writeNodeWarnings(nodes []statusadmin.NodeStatus) {
 	maxSkewSeconds, lowOnSpaceCount, invalidCertificateCount, missingKeyCount := 0.0, 0.0, 0.0, 0.0
 	for _, node := range nodes {
 		maxSkewSeconds = max(maxSkewSeconds, node.ClockSkewSeconds, -node.ClockSkewSeconds)
@@ -123,7 +124,7 @@ func (gauges gaugeWriter) writeNodeWarnings(nodes []admin.NodeStatus) {
 	gauges.write("restripe_max_clock_skew_seconds", "Greatest difference between a node's clock and the cluster time, or 0 if none exceeds 5 seconds.", maxSkewSeconds, nil)
 }
 
-func (gauges gaugeWriter) writeDiskRefusals(nodes []admin.NodeStatus) {
+func (gauges gaugeWriter) writeDiskRefusals(nodes []statusadmin.NodeStatus) {
 	diskCounts := map[string]float64{}
 	for _, node := range nodes {
 		diskCounts["shards"] += convertBool(node.DiskRefusals.Shards != "")
@@ -136,7 +137,7 @@ func (gauges gaugeWriter) writeDiskRefusals(nodes []admin.NodeStatus) {
 	}
 }
 
-func (gauges gaugeWriter) writePacking(packing admin.PackingStatus) {
+func (gauges gaugeWriter) writePacking(packing statusadmin.PackingStatus) {
 	gauges.write("restripe_unpacked_bytes", "Logical bytes of small objects that have yet to be packed.", float64(packing.UnpackedBytes), nil)
 	gauges.write("restripe_dead_bytes", "Bytes of deleted objects that are still stored in packed rows.", float64(packing.DeadBytes), nil)
 	for purpose, byteCount := range map[string]int64{"packing": packing.PackedBytes, "compaction": packing.CompactedBytes} {
@@ -145,7 +146,7 @@ func (gauges gaugeWriter) writePacking(packing admin.PackingStatus) {
 	gauges.write("restripe_packing_failing", "1 if the latest pass of packing and compaction has failed on some tablet.", convertBool(packing.Failure != ""), nil)
 }
 
-func (gauges gaugeWriter) writeRanges(status *admin.Status) {
+func (gauges gaugeWriter) writeRanges(status *statusadmin.Status) {
 	var delayedCount float64
 	for _, transfer := range status.Ranges.Transfers {
 		delayedCount += convertBool(transfer.Failure != "")
@@ -160,7 +161,7 @@ func (gauges gaugeWriter) writeRanges(status *admin.Status) {
 		float64(status.Outbox.MessageCount), nil)
 }
 
-func (gauges gaugeWriter) writeCohort(cohort admin.Cohort) {
+func (gauges gaugeWriter) writeCohort(cohort waveadmin.Cohort) {
 	gauges.write("restripe_cohort_policy", "1 for the profile that a cohort should have.", 1, labels{"cohort": cohort.Name, "profile": cohort.Policy.String()})
 	for profile, byteCount := range cohort.LogicalBytesByProfile {
 		gauges.write("restripe_cohort_logical_bytes", "Bytes of objects in a cohort.", float64(byteCount), labels{"cohort": cohort.Name, "profile": profile})
@@ -200,7 +201,7 @@ func (gauges gaugeWriter) writeNodes(racks []rack) {
 	}
 }
 
-func (gauges gaugeWriter) writeWave(wave *admin.ConversionReport, latest point) {
+func (gauges gaugeWriter) writeWave(wave *waveadmin.ConversionReport, latest point) {
 	for _, state := range waveStates {
 		gauges.write("restripe_wave_state", "1 for the state of the latest wave.", convertBool(wave.State == state), labels{"state": state})
 	}

@@ -9,7 +9,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"restripe/internal/admin"
+	"restripe/internal/admin/customeradmin"
+	"restripe/internal/admin/statusadmin"
+	"restripe/internal/admin/waveadmin"
 	"restripe/internal/base/clock"
 	"restripe/internal/telemetry"
 )
@@ -24,13 +26,13 @@ const (
 
 // Source is the part of admin.Client that the dashboard uses.
 type Source interface {
-	GetRecentStatus(ctx context.Context, maxAge time.Duration) (*admin.Status, error)
-	ListCohorts(ctx context.Context, names []string) ([]admin.Cohort, error)
-	ListConversions(ctx context.Context, limit int) (admin.ConversionHistory, error)
-	SumConversionCaps(*admin.ConversionReport) float64
+	GetRecentStatus(ctx context.Context, maxAge time.Duration) (*statusadmin.Status, error)
+	ListCohorts(ctx context.Context, names []string) ([]waveadmin.Cohort, error)
+	ListConversions(ctx context.Context, limit int) (waveadmin.ConversionHistory, error)
+	SumConversionCaps(*waveadmin.ConversionReport) float64
 	CollectReadLatencies(context.Context) map[string]telemetry.ReadLatency
 	GetNodeMetrics(ctx context.Context, name string) ([]byte, error)
-	GetUsage(context.Context, admin.UsageQuery) (*admin.UsageReport, error)
+	GetUsage(context.Context, customeradmin.UsageQuery) (*customeradmin.UsageReport, error)
 }
 
 // snapshot is the immutable result of the polls so far.
@@ -38,20 +40,20 @@ type snapshot struct {
 	// Error is that of the latest poll. The other fields are from the latest successful one.
 	Error string `json:"error"`
 	// Status is nil before the first successful poll. Its nodes are in Racks instead.
-	Status     *admin.Status `json:"status"`
-	ObservedAt time.Time     `json:"observed_at"`
-	Racks      []rack        `json:"racks"`
+	Status     *statusadmin.Status `json:"status"`
+	ObservedAt time.Time           `json:"observed_at"`
+	Racks      []rack              `json:"racks"`
 	// FreeBytes and CapacityBytes are those of the nodes that are up, as in `restripe status`.
 	FreeBytes     int64 `json:"free_bytes"`
 	CapacityBytes int64 `json:"capacity_bytes"`
 	// nodes are those of Status, for the metrics. The page gets only Racks.
-	nodes []admin.NodeStatus
+	nodes []statusadmin.NodeStatus
 	// Cohorts lack their nodes too.
-	Cohorts []admin.Cohort `json:"cohorts"`
+	Cohorts []waveadmin.Cohort `json:"cohorts"`
 	// CohortError says why Cohorts is empty. Unlike Status, they need every tablet.
 	CohortError string `json:"cohort_error,omitempty"`
 	// EarlierWaves precede Status.Conversion, the latest first.
-	EarlierWaves []*admin.ConversionReport `json:"earlier_waves"`
+	EarlierWaves []*waveadmin.ConversionReport `json:"earlier_waves"`
 	// History is in the order of time, and ends with the values at ObservedAt.
 	History []point `json:"history"`
 }
@@ -62,7 +64,7 @@ type Monitor struct {
 	interval time.Duration
 	history  history
 	// waves is the answer of ListConversions. Only its first element can have changed since.
-	waves  []*admin.ConversionReport
+	waves  []*waveadmin.ConversionReport
 	latest atomic.Pointer[snapshot]
 	usage  atomic.Pointer[usageSnapshot]
 }
@@ -124,7 +126,7 @@ func (monitor *Monitor) collectSnapshot(ctx context.Context) (*snapshot, error) 
 }
 
 // listEarlierWaves asks the cluster only after the start of a wave. After a failure the next poll asks again.
-func (monitor *Monitor) listEarlierWaves(ctx context.Context, latest *admin.ConversionReport) []*admin.ConversionReport {
+func (monitor *Monitor) listEarlierWaves(ctx context.Context, latest *waveadmin.ConversionReport) []*waveadmin.ConversionReport {
 	if latest == nil {
 		return nil
 	}
@@ -139,7 +141,7 @@ func (monitor *Monitor) listEarlierWaves(ctx context.Context, latest *admin.Conv
 }
 
 // listCohorts asks nothing of tablets that have just failed to answer, which would delay the poll and add to their load.
-func (monitor *Monitor) listCohorts(ctx context.Context, status *admin.Status) (cohorts []admin.Cohort, failure string) {
+func (monitor *Monitor) listCohorts(ctx context.Context, status *statusadmin.Status) (cohorts []waveadmin.Cohort, failure string) {
 	for _, tablet := range status.Tablets {
 		if tablet.Leader == "" {
 			return nil, fmt.Sprintf("tablet %d did not answer", tablet.ID)

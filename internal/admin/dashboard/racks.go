@@ -4,7 +4,7 @@ import (
 	"maps"
 	"slices"
 
-	"restripe/internal/admin"
+	"restripe/internal/admin/statusadmin"
 )
 
 // The states of a node that the dashboard distinguishes.
@@ -39,7 +39,7 @@ type node struct {
 func (entry node) hasFailed() bool { return entry.State == stateDown || entry.State == stateLost }
 
 // getNodeState counts a node in maintenance as such even while it is down, because its stop was planned.
-func getNodeState(status admin.NodeStatus) string {
+func getNodeState(status statusadmin.NodeStatus) string {
 	switch {
 	case !status.MaintenanceExpiry.IsZero() && status.State != stateLost:
 		return stateMaintenance
@@ -50,7 +50,7 @@ func getNodeState(status admin.NodeStatus) string {
 }
 
 // groupByRack returns the racks in the order of their names.
-func groupByRack(nodes []admin.NodeStatus) (racks []rack) {
+func groupByRack(nodes []statusadmin.NodeStatus) (racks []rack) {
 	members := map[string][]node{}
 	for _, status := range nodes {
 		state := getNodeState(status)

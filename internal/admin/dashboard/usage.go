@@ -7,7 +7,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"restripe/internal/admin"
+	"restripe/internal/admin/customeradmin"
 )
 
 const (
@@ -21,18 +21,18 @@ const (
 
 // usageSnapshot is the immutable result of the latest poll of the usage.
 type usageSnapshot struct {
-	Error         string                `json:"error,omitempty"`
-	Gap           string                `json:"gap,omitempty"`
-	CustomerCount int                   `json:"customer_count"`
-	Largest       []admin.CustomerUsage `json:"largest_customers"`
+	Error         string                        `json:"error,omitempty"`
+	Gap           string                        `json:"gap,omitempty"`
+	CustomerCount int                           `json:"customer_count"`
+	Largest       []customeradmin.CustomerUsage `json:"largest_customers"`
 	// report is nil before the first poll, and after one that has failed.
-	report *admin.UsageReport
+	report *customeradmin.UsageReport
 }
 
 func (monitor *Monitor) pollUsage(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	report, err := monitor.source.GetUsage(ctx, admin.UsageQuery{AcceptsGap: true, AcceptsCached: true})
+	report, err := monitor.source.GetUsage(ctx, customeradmin.UsageQuery{AcceptsGap: true, AcceptsCached: true})
 	if err != nil {
 		monitor.usage.Store(&usageSnapshot{Error: err.Error()})
 		return err
@@ -57,29 +57,29 @@ func selectLargest[Figures interface{ GetBilledBytes() int64 }](all []Figures, c
 // usageMetric is a gauge of each customer or bucket. Those of the activity start again at each UTC midnight.
 type usageMetric struct {
 	suffix, help string
-	getValue     func(*admin.UsageFigures) float64
+	getValue     func(*customeradmin.UsageFigures) float64
 }
 
 var usageMetrics = []usageMetric{
-	{"logical_bytes", "Bytes in all versions.", func(f *admin.UsageFigures) float64 { return float64(f.LogicalBytes) }},
+	{"logical_bytes", "Bytes in all versions.", func(f *customeradmin.UsageFigures) float64 { return float64(f.LogicalBytes) }},
 	{
 		"versions",
 		"Versions, without delete markers.",
-		func(f *admin.UsageFigures) float64 { return float64(f.VersionCount) },
+		func(f *customeradmin.UsageFigures) float64 { return float64(f.VersionCount) },
 	},
-	{"part_bytes", "Bytes in unfinished uploads.", func(f *admin.UsageFigures) float64 { return float64(f.PartBytes) }},
+	{"part_bytes", "Bytes in unfinished uploads.", func(f *customeradmin.UsageFigures) float64 { return float64(f.PartBytes) }},
 	{
 		"today_byte_seconds",
 		"Stored bytes times seconds, today.",
-		func(f *admin.UsageFigures) float64 { return 3600 * f.ByteHours },
+		func(f *customeradmin.UsageFigures) float64 { return 3600 * f.ByteHours },
 	},
-	{"today_requests", "Requests today.", func(f *admin.UsageFigures) float64 { return float64(f.RequestCount) }},
+	{"today_requests", "Requests today.", func(f *customeradmin.UsageFigures) float64 { return float64(f.RequestCount) }},
 	{
 		"today_ingress_bytes",
 		"Bytes received today.",
-		func(f *admin.UsageFigures) float64 { return float64(f.IngressBytes) },
+		func(f *customeradmin.UsageFigures) float64 { return float64(f.IngressBytes) },
 	},
-	{"today_egress_bytes", "Bytes sent today.", func(f *admin.UsageFigures) float64 { return float64(f.EgressBytes) }},
+	{"today_egress_bytes", "Bytes sent today.", func(f *customeradmin.UsageFigures) float64 { return float64(f.EgressBytes) }},
 }
 
 // usageCollector exports the customers or, because those are many more series, the buckets.
@@ -104,7 +104,7 @@ func (collector usageCollector) Collect(output chan<- prometheus.Metric) {
 	}
 }
 
-func writeBucketUsage(output chan<- prometheus.Metric, customers []*admin.CustomerUsage) {
+func writeBucketUsage(output chan<- prometheus.Metric, customers []*customeradmin.CustomerUsage) {
 	for _, metric := range usageMetrics {
 		description := prometheus.NewDesc("restripe_bucket_"+metric.suffix, metric.help, []string{"customer", "bucket"},
 			nil)
@@ -117,7 +117,7 @@ func writeBucketUsage(output chan<- prometheus.Metric, customers []*admin.Custom
 	}
 }
 
-func writeCustomerUsage(gauges gaugeWriter, customers []*admin.CustomerUsage) {
+func writeCustomerUsage(gauges gaugeWriter, customers []*customeradmin.CustomerUsage) {
 	for _, customer := range customers {
 		name := labels{"customer": customer.Name}
 		for _, metric := range usageMetrics {

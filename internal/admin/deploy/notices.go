@@ -7,7 +7,7 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
-	"restripe/internal/admin"
+	"restripe/internal/admin/describe"
 )
 
 // noticeList holds the names of the nodes to which each statement applies.
@@ -20,7 +20,7 @@ func (notices noticeList) addNode(statement, name string) {
 func (notices noticeList) formatLines() (lines []string) {
 	for _, statement := range slices.Sorted(maps.Keys(notices)) {
 		names := notices[statement]
-		lines = append(lines, fmt.Sprintf("%s in the %s of %s.", statement, english.PluralWord(len(names), "file", ""), admin.JoinNames(names)))
+		lines = append(lines, fmt.Sprintf("%s in the %s of %s.", statement, english.PluralWord(len(names), "file", ""), describe.JoinNames(names)))
 	}
 	return lines
 }

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"restripe/internal/admin"
+	"restripe/internal/admin/configadmin"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
 	"restripe/internal/metadata"
@@ -59,7 +59,7 @@ func ListSizingWarnings(nodes []config.Server) (warnings []string) {
 	if sharedCount > 0 {
 		addWarning("%d of the metadata servers share a disk with shards: give each an SSD, with metadata_disk= or --metadata-disk", sharedCount)
 	}
-	if count, minCount := admin.SelectTabletCount(defaults, servers), minTabletsPerServer*len(servers); count < minCount {
+	if count, minCount := configadmin.SelectTabletCount(defaults, servers), minTabletsPerServer*len(servers); count < minCount {
 		addWarning("the cluster needs %d tablets, and `restripe init` creates %d: pass --tablets %[1]d to `init` or `settings`", minCount, count)
 	}
 	return warnings

@@ -5,11 +5,11 @@ import (
 	"io"
 	"time"
 
-	"restripe/internal/admin"
+	"restripe/internal/admin/certadmin"
 )
 
 // PrintAuditEvents prints one row per event.
-func PrintAuditEvents(output io.Writer, report *admin.AuditReport) {
+func PrintAuditEvents(output io.Writer, report *certadmin.AuditReport) {
 	table := newTable(output)
 	fmt.Fprintln(table, "SEQUENCE\tTIME\tCALLER\tMETHOD\tARGUMENTS")
 	for _, event := range report.Events {

@@ -11,8 +11,8 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
-	"restripe/internal/admin"
 	"restripe/internal/admin/drivestats"
+	"restripe/internal/admin/waveadmin"
 	"restripe/internal/control/coordinator/advice"
 	"restripe/internal/control/durability"
 )
@@ -39,7 +39,7 @@ func formatSeconds(seconds float64) string {
 }
 
 // PrintCohorts prints one row per cohort.
-func PrintCohorts(output io.Writer, report admin.AdviceReport) {
+func PrintCohorts(output io.Writer, report waveadmin.AdviceReport) {
 	table := newTable(output)
 	fmt.Fprintln(table, "COHORT\tNODES UP\tAGE\tPOLICY\tLOGICAL BYTES\tSTORED\tANNUAL FAILURE RATE (95%)\tADVICE")
 	for _, cohort := range report.Cohorts {
@@ -60,7 +60,7 @@ func PrintCohorts(output io.Writer, report admin.AdviceReport) {
 	table.Flush()
 }
 
-func formatCohortBytes(cohort admin.Cohort) string {
+func formatCohortBytes(cohort waveadmin.Cohort) string {
 	var parts []string
 	for _, profile := range slices.Sorted(maps.Keys(cohort.LogicalBytesByProfile)) {
 		parts = append(parts, fmt.Sprintf("%s in %s", FormatBytes(cohort.LogicalBytesByProfile[profile]), profile))
@@ -72,7 +72,7 @@ func formatCohortBytes(cohort admin.Cohort) string {
 }
 
 // PrintAdvice prints the recommendation for each cohort with its evidence, and any wave that has been started.
-func PrintAdvice(output io.Writer, report admin.AdviceReport) {
+func PrintAdvice(output io.Writer, report waveadmin.AdviceReport) {
 	for _, cohort := range report.Cohorts {
 		advice, action := cohort.Advice, "keep "+cohort.Advice.Current.String()
 		if _, isChange := cohort.GetWaveRequest(); isChange {
@@ -88,7 +88,7 @@ func PrintAdvice(output io.Writer, report admin.AdviceReport) {
 	}
 }
 
-func printEvidence(output io.Writer, cohort admin.Cohort) {
+func printEvidence(output io.Writer, cohort waveadmin.Cohort) {
 	estimate, source, repairSource := cohort.GetEstimate(), "this cluster's disks", "estimated from the repair cap"
 	if cohort.UsesImported {
 		source = "imported " + strings.Join(cohort.ImportedModels, ", ")
@@ -114,7 +114,7 @@ func printEvidence(output io.Writer, cohort admin.Cohort) {
 	table.Flush()
 }
 
-func printOptions(output io.Writer, cohort admin.Cohort) {
+func printOptions(output io.Writer, cohort waveadmin.Cohort) {
 	table := newTable(output)
 	fmt.Fprintln(table, "  PROFILE\tSPACE\tCOST\tTOLERATED RATE\tNINES\tREPAIR\tREPAIRS A YEAR\tAFTER A RACK LOSS\tRISK\tWAVE\tNOTE")
 	for _, option := range cohort.Advice.Options {

@@ -13,7 +13,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/dustin/go-humanize/english"
 
-	"restripe/internal/admin"
+	"restripe/internal/admin/waveadmin"
 	"restripe/internal/control/reporting"
 	"restripe/internal/metadata/volumemeta"
 )
@@ -46,9 +46,9 @@ func newTable(output io.Writer) *tabwriter.Writer {
 }
 
 // FormatConversionSummary returns one line with the targets, the state and the progress of a wave.
-func FormatConversionSummary(report *admin.ConversionReport) string {
+func FormatConversionSummary(report *waveadmin.ConversionReport) string {
 	heading := fmt.Sprintf("Conversion of %s: %s", formatTargets(report), formatConversionState(report))
-	if report.State == admin.ConversionWaiting {
+	if report.State == waveadmin.ConversionWaiting {
 		heading += fmt.Sprintf(" for the window %s, until %s", report.Window, report.ResumesAt.Format(timeLayout))
 	}
 	if report.StaleSeconds > 0 {
@@ -56,9 +56,9 @@ func FormatConversionSummary(report *admin.ConversionReport) string {
 	}
 	duration := formatSeconds(report.DurationSeconds)
 	switch report.State {
-	case admin.ConversionPlanned:
+	case waveadmin.ConversionPlanned:
 		return fmt.Sprintf("%s, %s in %s", heading, FormatBytes(report.LogicalBytes), english.Plural(report.RemainingVolumeCount, "volume", ""))
-	case admin.ConversionFinished:
+	case waveadmin.ConversionFinished:
 		if report.RemainingVolumeCount > 0 {
 			return fmt.Sprintf("%s, %s in %s; the policy converts %s written to too few nodes near its end",
 				heading, FormatBytes(report.ConvertedBytes), duration, english.Plural(report.RemainingVolumeCount, "more volume", ""))
@@ -69,7 +69,7 @@ func FormatConversionSummary(report *admin.ConversionReport) string {
 	}
 }
 
-func formatTargets(report *admin.ConversionReport) string {
+func formatTargets(report *waveadmin.ConversionReport) string {
 	var targets []string
 	for _, cohort := range slices.Sorted(maps.Keys(report.Targets)) {
 		targets = append(targets, fmt.Sprintf("%s to %s", cohort, report.Targets[cohort]))
@@ -78,7 +78,7 @@ func formatTargets(report *admin.ConversionReport) string {
 }
 
 // PrintConversionHistory prints one row per wave, with its measured bytes.
-func PrintConversionHistory(output io.Writer, history admin.ConversionHistory) {
+func PrintConversionHistory(output io.Writer, history waveadmin.ConversionHistory) {
 	if len(history.Waves) == 0 {
 		fmt.Fprintln(output, "No conversion has been started.")
 		return
@@ -88,7 +88,7 @@ func PrintConversionHistory(output io.Writer, history admin.ConversionHistory) {
 	fmt.Fprintln(table, "WAVE\tSTARTED\tDURATION\tSTATE\tTARGETS\tCONVERTED\tSTORED CHANGE\tDISK READ\tDISK WRITE\tNETWORK")
 	for _, wave := range history.Waves {
 		storedChange := "-"
-		if wave.State == admin.ConversionFinished {
+		if wave.State == waveadmin.ConversionFinished {
 			storedChange = FormatBytes(wave.StoredBytesChange)
 		}
 		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n",
@@ -99,24 +99,24 @@ func PrintConversionHistory(output io.Writer, history admin.ConversionHistory) {
 }
 
 // formatConversionState names the cohorts if only some of them are paused.
-func formatConversionState(report *admin.ConversionReport) string {
+func formatConversionState(report *waveadmin.ConversionReport) string {
 	if len(report.PausedCohorts) == 0 || len(report.PausedCohorts) == len(report.Targets) {
 		return report.State
 	}
 	paused := "paused in " + strings.Join(report.PausedCohorts, ", ")
-	if report.State == admin.ConversionPaused {
+	if report.State == waveadmin.ConversionPaused {
 		return paused + ", finished in " + strings.Join(report.FinishedCohorts, ", ")
 	}
 	return report.State + ", but " + paused
 }
 
-func formatProgress(report *admin.ConversionReport) string {
+func formatProgress(report *waveadmin.ConversionReport) string {
 	return fmt.Sprintf("%.0f%% of %s done, %s remaining",
 		100*report.ProgressFraction, FormatBytes(report.LogicalBytes), english.Plural(report.RemainingVolumeCount, "volume", ""))
 }
 
 // PrintConversion prints the summary, the cost table and the blocked volumes of a wave.
-func PrintConversion(output io.Writer, report *admin.ConversionReport) {
+func PrintConversion(output io.Writer, report *waveadmin.ConversionReport) {
 	fmt.Fprintln(output, FormatConversionSummary(report))
 	table := newTable(output)
 	fmt.Fprintf(table, "\tDISK READ\tDISK WRITE\tNETWORK\tCHUNKS PER %d (READ, WRITE, NETWORK)\n", referenceChunkCount)
@@ -125,7 +125,7 @@ func PrintConversion(output io.Writer, report *admin.ConversionReport) {
 		traffic   volumemeta.Traffic
 		isVisible bool
 	}{
-		{"measured", report.Measured, report.State != admin.ConversionPlanned},
+		{"measured", report.Measured, report.State != waveadmin.ConversionPlanned},
 		{"minimum", report.Minimum, true},
 		{"full rewrite", report.FullRewrite, true},
 		{"repair", report.Repair, report.Repair != volumemeta.Traffic{}},
@@ -141,7 +141,7 @@ func PrintConversion(output io.Writer, report *admin.ConversionReport) {
 	if report.ForcedMoveBytes > 0 {
 		fmt.Fprintf(output, "  besides the minimum, %s must move to other nodes or racks\n", FormatBytes(report.ForcedMoveBytes))
 	}
-	if report.State == admin.ConversionPlanned {
+	if report.State == waveadmin.ConversionPlanned {
 		fmt.Fprintf(output, "  %s\n", describePlannedDuration(report))
 	}
 	if report.WindowSeconds > 0 {
@@ -198,7 +198,7 @@ func formatChunkCounts(traffic volumemeta.Traffic, logicalBytes int64) string {
 }
 
 // describePlannedDuration gives no figure if the transfers take under a second, as those of a merge do, because other work then dominates.
-func describePlannedDuration(report *admin.ConversionReport) string {
+func describePlannedDuration(report *waveadmin.ConversionReport) string {
 	if report.DurationSeconds < 1 {
 		return "duration: not estimated, because the cap does not limit this wave; it grows with the number of volumes and the bytes to scrub"
 	}

@@ -6,15 +6,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/admin"
+	"restripe/internal/admin/waveadmin"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata/volumemeta"
 )
 
 func TestPrintConversion(t *testing.T) {
 	const chunkBytes = 16 << 20
-	report := &admin.ConversionReport{
-		State: admin.ConversionFinished, Targets: map[string]erasure.Profile{"c0": {DataCount: 6, ParityCount: 3}},
+	report := &waveadmin.ConversionReport{
+		State: waveadmin.ConversionFinished, Targets: map[string]erasure.Profile{"c0": {DataCount: 6, ParityCount: 3}},
 		LogicalBytes: 12 * chunkBytes, StoredBytesChange: 3 * chunkBytes, DurationSeconds: 1.5,
 		Measured:    volumemeta.Traffic{DiskReadBytes: 6 * chunkBytes, DiskWriteBytes: 3 * chunkBytes, NetworkBytes: 8.25 * chunkBytes},
 		Minimum:     volumemeta.Traffic{DiskReadBytes: 6 * chunkBytes, DiskWriteBytes: 3 * chunkBytes, NetworkBytes: 8 * chunkBytes},
@@ -32,11 +32,11 @@ func TestPrintConversion(t *testing.T) {
   change in stored bytes: 48.0 MiB
 `, output.String())
 
-	report.State, report.ProgressFraction, report.RemainingVolumeCount = admin.ConversionRunning, 0.5, 1
+	report.State, report.ProgressFraction, report.RemainingVolumeCount = waveadmin.ConversionRunning, 0.5, 1
 	require.Equal(t, "Conversion of c0 to 6+3: running, 50% of 192 MiB done, 1 volume remaining after 1.5s", FormatConversionSummary(report))
 
 	output.Reset()
-	PrintConversion(&output, &admin.ConversionReport{State: admin.ConversionPlanned})
+	PrintConversion(&output, &waveadmin.ConversionReport{State: waveadmin.ConversionPlanned})
 	require.NotContains(t, output.String(), "measured")
 	require.NotContains(t, output.String(), "NaN")
 }

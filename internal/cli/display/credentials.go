@@ -6,11 +6,12 @@ import (
 	"io"
 	"strings"
 
-	"restripe/internal/admin"
+	"restripe/internal/admin/certadmin"
+	"restripe/internal/admin/describe"
 )
 
 // PrintCertificates prints one row per certificate.
-func PrintCertificates(output io.Writer, certificates []admin.CertificateReport) {
+func PrintCertificates(output io.Writer, certificates []certadmin.CertificateReport) {
 	table := newTable(output)
 	fmt.Fprintln(table, "NAME\tROLES\tSERIAL\tSTATE")
 	for _, certificate := range certificates {
@@ -29,7 +30,7 @@ func PrintCertificates(output io.Writer, certificates []admin.CertificateReport)
 }
 
 // PrintIssue prints the files of new credentials, and the next step.
-func PrintIssue(output io.Writer, report *admin.IssueReport) {
+func PrintIssue(output io.Writer, report *certadmin.IssueReport) {
 	fmt.Fprintf(output, "Wrote certificate %s of %s to %s.\n", report.Serial, report.Name, report.CredentialsFile)
 	if report.ConfigFile != "" {
 		fmt.Fprintf(output, "Use it with --config %s, and copy both files together.\n", report.ConfigFile)
@@ -40,9 +41,9 @@ func PrintIssue(output io.Writer, report *admin.IssueReport) {
 }
 
 // PrintRotation prints the result of a step, and the next one.
-func PrintRotation(output io.Writer, report *admin.RotationReport) {
-	nextSteps := map[admin.RotationStep]admin.RotationStep{
-		admin.TrustStep: admin.ReissueStep, admin.ReissueStep: admin.DistrustStep, admin.DistrustStep: admin.CheckStep,
+func PrintRotation(output io.Writer, report *certadmin.RotationReport) {
+	nextSteps := map[certadmin.RotationStep]certadmin.RotationStep{
+		certadmin.TrustStep: certadmin.ReissueStep, certadmin.ReissueStep: certadmin.DistrustStep, certadmin.DistrustStep: certadmin.CheckStep,
 	}
 	if next, exists := nextSteps[report.Step]; exists {
 		fmt.Fprintf(output, "Rewrote %d credentials files under %s.\n", report.FileCount, report.Directory)
@@ -52,6 +53,6 @@ func PrintRotation(output io.Writer, report *admin.RotationReport) {
 	}
 	if len(report.DownNodes) > 0 {
 		fmt.Fprintf(output, "These nodes are down, and need their latest file to return: %s\n",
-			admin.JoinNames(report.DownNodes))
+			describe.JoinNames(report.DownNodes))
 	}
 }

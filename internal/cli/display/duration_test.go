@@ -5,10 +5,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/admin"
+	"restripe/internal/admin/waveadmin"
 )
 
 func TestPlannedDurationHasNoFigureWithoutTransfers(t *testing.T) {
-	require.Contains(t, describePlannedDuration(&admin.ConversionReport{}), "not estimated")
-	require.Contains(t, describePlannedDuration(&admin.ConversionReport{DurationSeconds: 40}), "about 40")
+	require.Contains(t, describePlannedDuration(&waveadmin.ConversionReport{}), "not estimated")
+	require.Contains(t, describePlannedDuration(&waveadmin.ConversionReport{DurationSeconds: 40}), "about 40")
 }

@@ -7,11 +7,11 @@ import (
 	"slices"
 	"strings"
 
-	"restripe/internal/admin"
+	"restripe/internal/admin/keyadmin"
 )
 
 // PrintEncryption describes the keys of a cluster, and names each gateway that lacks its master key.
-func PrintEncryption(output io.Writer, status admin.EncryptionStatus) {
+func PrintEncryption(output io.Writer, status keyadmin.EncryptionStatus) {
 	if status.MasterKey == "" {
 		fmt.Fprintln(
 			output, "The cluster has no master key, so it serves only SSE-C and stores the S3 secrets unencrypted.")

@@ -9,11 +9,11 @@ import (
 	"strings"
 	"time"
 
-	"restripe/internal/admin"
+	"restripe/internal/admin/customeradmin"
 )
 
 // PrintKeys prints one row per key, without its secret.
-func PrintKeys(output io.Writer, keys []admin.KeyReport) {
+func PrintKeys(output io.Writer, keys []customeradmin.KeyReport) {
 	table := newTable(output)
 	fmt.Fprintln(table, "CUSTOMER\tACCESS KEY\tCREATED\tEXPIRES\tGRANTS")
 	for _, key := range keys {
@@ -28,9 +28,11 @@ func PrintKeys(output io.Writer, keys []admin.KeyReport) {
 }
 
 // PrintKey is PrintKeys for one key.
-func PrintKey(output io.Writer, key admin.KeyReport) { PrintKeys(output, []admin.KeyReport{key}) }
+func PrintKey(output io.Writer, key customeradmin.KeyReport) {
+	PrintKeys(output, []customeradmin.KeyReport{key})
+}
 
-func formatGrants(key admin.KeyReport) string {
+func formatGrants(key customeradmin.KeyReport) string {
 	if key.IsRevoked {
 		return "revoked"
 	}

@@ -10,7 +10,10 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
-	"restripe/internal/admin"
+	"restripe/internal/admin/dataadmin"
+	"restripe/internal/admin/describe"
+	"restripe/internal/admin/nodeadmin"
+	"restripe/internal/admin/statusadmin"
 )
 
 // NewPendingPrinter returns a function that prints what a wait is waiting for, at most once per progressLineInterval.
@@ -24,7 +27,7 @@ func NewPendingPrinter(output io.Writer) func(pending string) {
 	}
 }
 
-func formatNodeState(node admin.NodeStatus) string {
+func formatNodeState(node statusadmin.NodeStatus) string {
 	text := strings.TrimSuffix(node.State+": "+node.Reason, ": ")
 	if node.IsDraining {
 		text += ", draining"
@@ -38,7 +41,7 @@ func formatNodeState(node admin.NodeStatus) string {
 	return text
 }
 
-func printBacklog(output io.Writer, backlog admin.Backlog) {
+func printBacklog(output io.Writer, backlog nodeadmin.Backlog) {
 	if backlog.WaitReason != "" {
 		fmt.Fprintf(output, "Waiting: %s\n", backlog.WaitReason)
 	}
@@ -48,7 +51,7 @@ func printBacklog(output io.Writer, backlog admin.Backlog) {
 }
 
 // PrintDrainPlan prints what a possible drain would move.
-func PrintDrainPlan(output io.Writer, plan *admin.DrainPlan) {
+func PrintDrainPlan(output io.Writer, plan *nodeadmin.DrainPlan) {
 	fmt.Fprintf(output, "A drain of %s would move %s in %s, and %s.\n", english.Plural(len(plan.Nodes), "node", ""),
 		FormatBytes(plan.StoredBytes), english.Plural(plan.ShardCount, "shard", ""),
 		english.Plural(plan.ReplicaCount, "tablet replica", ""))
@@ -60,7 +63,7 @@ func PrintDrainPlan(output io.Writer, plan *admin.DrainPlan) {
 }
 
 // PrintNodeReport prints one line per node, and the state of drains and of a rebalance.
-func PrintNodeReport(output io.Writer, report *admin.NodeReport) {
+func PrintNodeReport(output io.Writer, report *nodeadmin.NodeReport) {
 	table := newTable(output)
 	defer table.Flush()
 	fmt.Fprintln(table, "NODE\tSTATE\tRACK\tCOHORT\tADDRESS\tSHARDS\tSTORED\tFREE\tREPLICAS")
@@ -82,17 +85,17 @@ func PrintNodeReport(output io.Writer, report *admin.NodeReport) {
 }
 
 // PrintStopReport prints the verdict on a stop.
-func PrintStopReport(output io.Writer, report *admin.StopReport) {
+func PrintStopReport(output io.Writer, report *nodeadmin.StopReport) {
 	if err := report.GetError(); err != nil {
 		fmt.Fprintln(output, "Warning:", err)
 		return
 	}
 	fmt.Fprintf(output, "It is safe to stop %s. Their data would survive %s.\n",
-		admin.JoinNames(report.Nodes), english.Plural(report.MinFaultTolerance, "further node loss", ""))
+		describe.JoinNames(report.Nodes), english.Plural(report.MinFaultTolerance, "further node loss", ""))
 }
 
 // PrintRebalance prints the moves that remain, and the nodes that they change.
-func PrintRebalance(output io.Writer, report *admin.RebalanceReport) {
+func PrintRebalance(output io.Writer, report *nodeadmin.RebalanceReport) {
 	table := newTable(output)
 	defer table.Flush()
 	if report.IsRunning {
@@ -115,7 +118,7 @@ func PrintRebalance(output io.Writer, report *admin.RebalanceReport) {
 }
 
 // PrintLocation prints the chunks of each row of an object.
-func PrintLocation(output io.Writer, location *admin.ObjectLocation) {
+func PrintLocation(output io.Writer, location *dataadmin.ObjectLocation) {
 	table := newTable(output)
 	defer table.Flush()
 	fmt.Fprintf(table, "%q in bucket %s, version %s: %s in tablet %d, %s, fault tolerance %d\n",
@@ -133,7 +136,7 @@ func PrintLocation(output io.Writer, location *admin.ObjectLocation) {
 }
 
 // PrintDamage prints a page of damaged objects. Keys are quoted, because they may contain control characters.
-func PrintDamage(output io.Writer, report *admin.DamageReport) {
+func PrintDamage(output io.Writer, report *dataadmin.DamageReport) {
 	table := newTable(output)
 	defer table.Flush()
 	if len(report.Objects) == 0 {

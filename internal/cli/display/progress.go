@@ -13,13 +13,14 @@ import (
 	"golang.org/x/sys/unix"
 
 	"restripe/internal/admin"
+	"restripe/internal/admin/waveadmin"
 )
 
 const progressLineInterval = 5 * time.Second
 
 // WaitWithProgress is client.WaitForConversion with a progress bar if output is a terminal, and occasional lines otherwise.
 // It ends with client.CheckDeletions.
-func WaitWithProgress(ctx context.Context, output io.Writer, client *admin.Client, started *admin.ConversionReport) (*admin.ConversionReport, error) {
+func WaitWithProgress(ctx context.Context, output io.Writer, client *admin.Client, started *waveadmin.ConversionReport) (*waveadmin.ConversionReport, error) {
 	report, err := waitForWave(ctx, output, client, started)
 	if err != nil {
 		return report, err
@@ -27,7 +28,7 @@ func WaitWithProgress(ctx context.Context, output io.Writer, client *admin.Clien
 	return report, client.CheckDeletions(ctx)
 }
 
-func waitForWave(ctx context.Context, output io.Writer, client *admin.Client, started *admin.ConversionReport) (*admin.ConversionReport, error) {
+func waitForWave(ctx context.Context, output io.Writer, client *admin.Client, started *waveadmin.ConversionReport) (*waveadmin.ConversionReport, error) {
 	if !isTerminal(output) {
 		return client.WaitForConversion(ctx, started, newLinePrinter(output, started))
 	}
@@ -45,20 +46,20 @@ func isTerminal(output io.Writer) bool {
 	return err == nil
 }
 
-func newLinePrinter(output io.Writer, started *admin.ConversionReport) func(*admin.ConversionReport) {
+func newLinePrinter(output io.Writer, started *waveadmin.ConversionReport) func(*waveadmin.ConversionReport) {
 	fmt.Fprintln(output, FormatConversionSummary(started))
 	printTime, printedState := time.Now(), started.State
-	return func(report *admin.ConversionReport) {
-		isDue := report.State != admin.ConversionWaiting && time.Since(printTime) >= progressLineInterval
-		if report.State != admin.ConversionFinished && (report.State != printedState || isDue) {
+	return func(report *waveadmin.ConversionReport) {
+		isDue := report.State != waveadmin.ConversionWaiting && time.Since(printTime) >= progressLineInterval
+		if report.State != waveadmin.ConversionFinished && (report.State != printedState || isDue) {
 			fmt.Fprintln(output, FormatConversionSummary(report))
 			printTime, printedState = time.Now(), report.State
 		}
 	}
 }
 
-func startProgressBar(output io.Writer, started *admin.ConversionReport) (updateBar func(*admin.ConversionReport), removeBar func()) {
-	var latest atomic.Pointer[admin.ConversionReport]
+func startProgressBar(output io.Writer, started *waveadmin.ConversionReport) (updateBar func(*waveadmin.ConversionReport), removeBar func()) {
+	var latest atomic.Pointer[waveadmin.ConversionReport]
 	latest.Store(started)
 	container := mpb.New(mpb.WithOutput(output), mpb.WithWidth(24))
 	// A bar that starts with total 0 does not complete by itself. The total changes while clients write and delete.
@@ -66,7 +67,7 @@ func startProgressBar(output io.Writer, started *admin.ConversionReport) (update
 		mpb.PrependDecorators(decor.Any(func(decor.Statistics) string { return latest.Load().State })),
 		mpb.AppendDecorators(decor.Any(func(decor.Statistics) string { return formatProgress(latest.Load()) })),
 	)
-	updateBar = func(report *admin.ConversionReport) {
+	updateBar = func(report *waveadmin.ConversionReport) {
 		latest.Store(report)
 		bar.SetTotal(report.LogicalBytes, false)
 		bar.SetCurrent(int64(report.ProgressFraction * float64(report.LogicalBytes)))

@@ -6,10 +6,11 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
-	"restripe/internal/admin"
+	"restripe/internal/admin/describe"
+	"restripe/internal/admin/statusadmin"
 )
 
-func printRanges(table io.Writer, status admin.RangeStatus) {
+func printRanges(table io.Writer, status statusadmin.RangeStatus) {
 	if status.RangeCount == 0 && status.HashedBucketCount == 0 {
 		return
 	}
@@ -27,7 +28,7 @@ func printRanges(table io.Writer, status admin.RangeStatus) {
 		}
 		lines = append(lines, line)
 	}
-	for _, line := range admin.LimitLines(lines, maxProblemCount) {
+	for _, line := range describe.LimitLines(lines, maxProblemCount) {
 		fmt.Fprintf(table, "  transfer:\t%s\n", line)
 	}
 }

@@ -12,7 +12,8 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
-	"restripe/internal/admin"
+	"restripe/internal/admin/describe"
+	"restripe/internal/admin/statusadmin"
 	"restripe/internal/cluster"
 )
 
@@ -23,7 +24,7 @@ const (
 )
 
 // PrintStatus prints the summary, the problems, the cohorts, the tablets and the nodes of a cluster.
-func PrintStatus(output io.Writer, status *admin.Status) {
+func PrintStatus(output io.Writer, status *statusadmin.Status) {
 	table := newTable(output)
 	defer table.Flush()
 	printSummary(table, status)
@@ -33,22 +34,22 @@ func PrintStatus(output io.Writer, status *admin.Status) {
 		fmt.Fprintf(table, "Problem:\t%s\n", problems[0])
 		problems = problems[1:]
 	}
-	for _, outage := range admin.LimitLines(status.Outages, maxProblemCount) {
+	for _, outage := range describe.LimitLines(status.Outages, maxProblemCount) {
 		fmt.Fprintf(table, "Outage:\t%s\n", outage)
 	}
-	for _, problem := range admin.LimitLines(problems, maxProblemCount) {
+	for _, problem := range describe.LimitLines(problems, maxProblemCount) {
 		fmt.Fprintf(table, "Problem:\t%s\n", problem)
 	}
-	for _, unknown := range admin.LimitLines(status.Unknowns, maxProblemCount) {
+	for _, unknown := range describe.LimitLines(status.Unknowns, maxProblemCount) {
 		fmt.Fprintf(table, "Unknown:\t%s\n", unknown)
 	}
-	for _, warning := range admin.LimitLines(status.Warnings, maxProblemCount) {
+	for _, warning := range describe.LimitLines(status.Warnings, maxProblemCount) {
 		fmt.Fprintf(table, "Warning:\t%s\n", warning)
 	}
 	if status.Conversion != nil {
 		fmt.Fprintf(table, "\n%s\n", FormatConversionSummary(status.Conversion))
 	}
-	cohorts := groupNodes(status.Nodes, func(node admin.NodeStatus) string { return node.Cohort })
+	cohorts := groupNodes(status.Nodes, func(node statusadmin.NodeStatus) string { return node.Cohort })
 	fmt.Fprintln(table, "\nCOHORT\tPROFILE\t"+groupHeader)
 	for _, cohort := range status.Cohorts {
 		fmt.Fprintf(table, "%s\t%s\t%s\n", cohort.Name, cohort.Profile, cohorts[cohort.Name].formatColumns())
@@ -65,9 +66,9 @@ type nodeGroup struct {
 	freeBytes, capacityBytes int64
 }
 
-func isUp(node admin.NodeStatus) bool { return node.State == cluster.NodeUp.String() }
+func isUp(node statusadmin.NodeStatus) bool { return node.State == cluster.NodeUp.String() }
 
-func groupNodes(nodes []admin.NodeStatus, getGroupName func(admin.NodeStatus) string) map[string]nodeGroup {
+func groupNodes(nodes []statusadmin.NodeStatus, getGroupName func(statusadmin.NodeStatus) string) map[string]nodeGroup {
 	groups := map[string]nodeGroup{}
 	for _, node := range nodes {
 		group := groups[getGroupName(node)]
@@ -88,11 +89,11 @@ func (group nodeGroup) formatColumns() string {
 // printRows prints a table of at most maxListedCount rows, unless there are none.
 func printRows(table io.Writer, header string, rows []string) {
 	if len(rows) > 0 {
-		fmt.Fprintf(table, "\n%s\n%s\n", header, strings.Join(admin.LimitLines(rows, maxListedCount), "\n"))
+		fmt.Fprintf(table, "\n%s\n%s\n", header, strings.Join(describe.LimitLines(rows, maxListedCount), "\n"))
 	}
 }
 
-func printTablets(table io.Writer, tablets []admin.TabletStatus) {
+func printTablets(table io.Writer, tablets []statusadmin.TabletStatus) {
 	var rows []string
 	for _, tablet := range tablets {
 		if len(tablets) <= maxListedCount || !tablet.IsHealthy {
@@ -109,8 +110,8 @@ func printTablets(table io.Writer, tablets []admin.TabletStatus) {
 	printRows(table, "TABLET\tLEADER\tCURRENT VOTERS\tMEMBERS", rows)
 }
 
-func printRacks(table io.Writer, nodes []admin.NodeStatus) {
-	racks := groupNodes(nodes, func(node admin.NodeStatus) string { return node.Rack })
+func printRacks(table io.Writer, nodes []statusadmin.NodeStatus) {
+	racks := groupNodes(nodes, func(node statusadmin.NodeStatus) string { return node.Rack })
 	var rows []string
 	for _, name := range slices.SortedFunc(maps.Keys(racks), func(a, b string) int {
 		return cmp.Or(cmp.Compare(racks[b].downCount, racks[a].downCount), cmp.Compare(len(a), len(b)), cmp.Compare(a, b))
@@ -120,7 +121,7 @@ func printRacks(table io.Writer, nodes []admin.NodeStatus) {
 	printRows(table, "RACK\t"+groupHeader, rows)
 }
 
-func printNodes(table io.Writer, nodes []admin.NodeStatus) {
+func printNodes(table io.Writer, nodes []statusadmin.NodeStatus) {
 	var rows []string
 	for _, node := range nodes {
 		if len(nodes) <= maxListedCount || formatNodeState(node) != cluster.NodeUp.String() {
@@ -135,7 +136,7 @@ func printNodes(table io.Writer, nodes []admin.NodeStatus) {
 	printRows(table, "NODE\tSTATE\tRACK\tCOHORT\tADDRESS\tFREE\tCAPACITY\tROLES", rows)
 }
 
-func printSummary(table io.Writer, status *admin.Status) {
+func printSummary(table io.Writer, status *statusadmin.Status) {
 	fmt.Fprintf(table, "Health:\t%s\n", status.Health)
 	printReleases(table, status.Upgrade)
 	fmt.Fprintf(table, "Parity basis:\t%s\n", status.ParityBasis)
@@ -155,7 +156,7 @@ func printSummary(table io.Writer, status *admin.Status) {
 	if status.LogicalBytesRackVulnerable > status.LogicalBytesNotRackTolerant {
 		fmt.Fprintf(table, "  not rack tolerant now:\t%s\n", FormatBytes(status.LogicalBytesRackVulnerable))
 	}
-	if packing := status.Packing; packing != (admin.PackingStatus{}) {
+	if packing := status.Packing; packing != (statusadmin.PackingStatus{}) {
 		fmt.Fprintf(table, "Packing:\t%s waiting, %s moved so far\n", FormatBytes(packing.UnpackedBytes), FormatBytes(packing.PackedBytes))
 		fmt.Fprintf(table, "Compaction:\t%s deleted in packed rows, %s moved so far\n", FormatBytes(packing.DeadBytes), FormatBytes(packing.CompactedBytes))
 	}
@@ -182,7 +183,7 @@ func printSummary(table io.Writer, status *admin.Status) {
 	}
 }
 
-func formatRackLossStatus(loss admin.RackLossStatus) string {
+func formatRackLossStatus(loss statusadmin.RackLossStatus) string {
 	switch {
 	case loss.MinFaultTolerance < 0:
 		return "data would be unreadable"
@@ -193,7 +194,7 @@ func formatRackLossStatus(loss admin.RackLossStatus) string {
 	return english.Plural(loss.MinFaultTolerance, "further node loss", "")
 }
 
-func formatTotals(status *admin.Status) string {
+func formatTotals(status *statusadmin.Status) string {
 	text := FormatStorage(status) + ", " + english.Plural(status.VolumeCount, "volume", "")
 	if status.MissingTabletCount > 0 {
 		text = "at least " + text
@@ -209,7 +210,7 @@ func formatTotals(status *admin.Status) string {
 	return text
 }
 
-func formatFaultTolerance(status *admin.Status) string {
+func formatFaultTolerance(status *statusadmin.Status) string {
 	text := english.Plural(status.MinFaultTolerance, "further node loss", "")
 	switch {
 	case status.IsFaultToleranceKnown:
@@ -227,7 +228,7 @@ func formatAge(seconds float64) string {
 }
 
 // FormatStorage returns the logical bytes, the stored bytes and their ratio.
-func FormatStorage(status *admin.Status) string {
+func FormatStorage(status *statusadmin.Status) string {
 	text := fmt.Sprintf("%s logical, %s stored", FormatBytes(status.LogicalBytes), FormatBytes(status.StoredBytes))
 	if status.LogicalBytes > 0 {
 		text += fmt.Sprintf(" (%.2fx)", float64(status.StoredBytes)/float64(status.LogicalBytes))

@@ -7,20 +7,20 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/admin"
+	"restripe/internal/admin/statusadmin"
 )
 
 func TestPrintStatusSummarizesLargeCluster(t *testing.T) {
-	status := &admin.Status{Cohorts: []admin.CohortStatus{{Name: "c0"}}}
+	status := &statusadmin.Status{Cohorts: []statusadmin.CohortStatus{{Name: "c0"}}}
 	for index := range 3960 {
-		node := admin.NodeStatus{Name: fmt.Sprint("n", index), Rack: fmt.Sprint("r", index%33), Cohort: "c0", State: "up"}
+		node := statusadmin.NodeStatus{Name: fmt.Sprint("n", index), Rack: fmt.Sprint("r", index%33), Cohort: "c0", State: "up"}
 		if node.Rack == "r7" {
 			node.State, node.Reason = "down", "no answer"
 		}
 		status.Nodes = append(status.Nodes, node)
 	}
 	for id := range uint32(1000) {
-		status.Tablets = append(status.Tablets, admin.TabletStatus{ID: id, IsHealthy: id%5 != 0})
+		status.Tablets = append(status.Tablets, statusadmin.TabletStatus{ID: id, IsHealthy: id%5 != 0})
 		status.Problems = append(status.Problems, fmt.Sprint("problem ", id))
 	}
 	var output strings.Builder
@@ -32,7 +32,7 @@ func TestPrintStatusSummarizesLargeCluster(t *testing.T) {
 }
 
 func TestStatusMarksFiguresThatAreNotCurrent(t *testing.T) {
-	for expectedPattern, status := range map[string]admin.Status{
+	for expectedPattern, status := range map[string]statusadmin.Status{
 		`2 volumes; the figures of 3 tablets are up to 1m30s old.*unknown; last known: 3 further node losses, 1m30s ago`: {
 			VolumeCount: 2, StaleTabletCount: 3, StaleSeconds: 90,
 		},
@@ -41,7 +41,7 @@ func TestStatusMarksFiguresThatAreNotCurrent(t *testing.T) {
 		},
 		`Data: +unknown; the totals lack 3 tablets\n`: {StaleTabletCount: 3, MissingTabletCount: 3},
 	} {
-		status.Health, status.MinFaultTolerance = admin.HealthUnknown, 3
+		status.Health, status.MinFaultTolerance = statusadmin.HealthUnknown, 3
 		var output strings.Builder
 		PrintStatus(&output, &status)
 		require.Regexp(t, `(?s)Health: +unknown.*`+expectedPattern, output.String())

@@ -9,7 +9,7 @@ import (
 	"slices"
 	"strconv"
 
-	"restripe/internal/admin"
+	"restripe/internal/admin/customeradmin"
 	"restripe/internal/cluster/usage"
 	"restripe/internal/config"
 )
@@ -24,15 +24,15 @@ const (
 )
 
 type usageRow struct {
-	*admin.UsageFigures
+	*customeradmin.UsageFigures
 	scope    usageScope
-	customer *admin.CustomerUsage
+	customer *customeradmin.CustomerUsage
 	// bucket is empty in customerScope.
 	bucket string
 }
 
 // listUsageRows yields each customer before its buckets.
-func listUsageRows(report *admin.UsageReport, includesBuckets bool) iter.Seq[usageRow] {
+func listUsageRows(report *customeradmin.UsageReport, includesBuckets bool) iter.Seq[usageRow] {
 	return func(yield func(usageRow) bool) {
 		for _, customer := range report.Customers {
 			if !yield(usageRow{&customer.UsageFigures, customerScope, customer, ""}) {
@@ -83,7 +83,7 @@ func formatActivity(activity usage.Activity) string {
 }
 
 // PrintUsage prints one row per customer or bucket, or per day of each if isDaily.
-func PrintUsage(output io.Writer, report *admin.UsageReport, includesBuckets, isDaily bool) {
+func PrintUsage(output io.Writer, report *customeradmin.UsageReport, includesBuckets, isDaily bool) {
 	// A tabwriter writes each cell separately.
 	buffered := bufio.NewWriter(output)
 	defer buffered.Flush()
@@ -120,7 +120,7 @@ func appendActivity(fields []string, activity usage.Activity) []string {
 }
 
 // WriteUsageCSV writes the rows of PrintUsage, with the names and units of the JSON fields.
-func WriteUsageCSV(output io.Writer, report *admin.UsageReport, isDaily bool) error {
+func WriteUsageCSV(output io.Writer, report *customeradmin.UsageReport, isDaily bool) error {
 	headings := []string{"date"}
 	if !isDaily {
 		headings = []string{"logical_bytes", "version_count", "delete_marker_count", "part_bytes", "part_count"}
@@ -152,7 +152,7 @@ func formatLimit(limit int64, text string) string {
 }
 
 // PrintCustomer prints the state and the limits of a customer.
-func PrintCustomer(output io.Writer, customer admin.CustomerReport) {
+func PrintCustomer(output io.Writer, customer customeradmin.CustomerReport) {
 	state := "active"
 	if customer.IsSuspended {
 		state = "suspended"
@@ -167,13 +167,13 @@ func PrintCustomer(output io.Writer, customer admin.CustomerReport) {
 }
 
 // FormatPurgeProgress returns one line.
-func FormatPurgeProgress(report admin.PurgeReport) string {
+func FormatPurgeProgress(report customeradmin.PurgeReport) string {
 	return fmt.Sprintf("Deleted: buckets %d, versions %d (%s), unfinished uploads %d.", report.DeletedBucketCount,
 		report.DeletedVersionCount, FormatBytes(report.DeletedBytes), report.AbortedUploadCount)
 }
 
 // PrintPurge prints the result of a purge that has run to its end.
-func PrintPurge(output io.Writer, report admin.PurgeReport) {
+func PrintPurge(output io.Writer, report customeradmin.PurgeReport) {
 	fmt.Fprintln(output, FormatPurgeProgress(report))
 	if len(report.LockedBuckets) == 0 {
 		fmt.Fprintf(output, "Customer %s has no data left, and its keys are revoked.\n", report.Customer)

@@ -11,6 +11,19 @@ import (
 	"restripe/internal/placement"
 )
 
+// CheckProfileFits fails if the permanent nodes cannot place profile, the policy of cohort, under the failure domain.
+func CheckProfileFits(clusterMap *cluster.Map, cohort string, profile erasure.Profile) error {
+	if clusterMap.CanPlaceProfile(profile) {
+		return nil
+	}
+	consequence := "and so would no narrower profile"
+	if fitted := clusterMap.FitProfile(profile); fitted != profile {
+		consequence = "so its volumes get " + fitted.String()
+	}
+	return errkind.Conflict.Errorf("too few %ss: the policy %s of cohort %s would not survive the loss of a %[1]s, %[4]s: "+
+		"add %[1]ss, or lower `restripe settings --failure-domain`", clusterMap.FailureDomain, profile, cohort, consequence)
+}
+
 // CheckRequiredDomains fails if a policy fits fewer profiles than on the nodes of previous.
 func CheckRequiredDomains(current *cluster.Map, previous *cluster.Map) error {
 	for cohort := range current.CountCohortNodes() {

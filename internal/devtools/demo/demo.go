@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"restripe/internal/admin"
+	"restripe/internal/admin/waveadmin"
 	"restripe/internal/cli/display"
 	"restripe/internal/devtools/devcluster"
 	"restripe/internal/devtools/workload"
@@ -153,7 +154,7 @@ func (run *demoRun) loadObjects(ctx context.Context) ([]workload.Object, error) 
 
 func (run *demoRun) convertCluster(ctx context.Context, description string, profile erasure.Profile) error {
 	run.printStep("%s", description)
-	report, err := run.adminClient.StartConversion(ctx, admin.ConversionRequest{Profile: profile})
+	report, err := run.adminClient.StartConversion(ctx, waveadmin.ConversionRequest{Profile: profile})
 	if err == nil {
 		report, err = display.WaitWithProgress(ctx, run.ProgressOutput, run.adminClient, report)
 	}

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 
 	"restripe/internal/admin"
+	"restripe/internal/admin/keyadmin"
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/keyring"
 )
@@ -25,7 +26,7 @@ func ensureMasterKey(ctx context.Context, client *admin.Client) error {
 		_, err = client.AddMasterKey(ctx, false)
 	}
 	if err == nil {
-		_, err = client.ActivateMasterKey(ctx, admin.ActivationRisks{})
+		_, err = client.ActivateMasterKey(ctx, keyadmin.ActivationRisks{})
 	}
 	if errors.Is(err, errkind.Conflict) {
 		// The cluster has a gateway that the manifest does not list.

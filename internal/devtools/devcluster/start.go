@@ -7,7 +7,7 @@ import (
 	"log/slog"
 	"os"
 
-	"restripe/internal/admin"
+	"restripe/internal/admin/configadmin"
 	"restripe/internal/base/errkind"
 	"restripe/internal/cluster/access"
 )
@@ -103,7 +103,7 @@ func (cluster *Cluster) configureCluster(ctx context.Context, manifest *Manifest
 	}
 	defer client.Close()
 	if !manifest.IsInitialized {
-		request := admin.InitRequest{Settings: manifest.Options.Settings, AccessKey: manifest.AccessKey, SecretKey: manifest.SecretKey}
+		request := configadmin.InitRequest{Settings: manifest.Options.Settings, AccessKey: manifest.AccessKey, SecretKey: manifest.SecretKey}
 		if err := client.InitializeCluster(ctx, request); err != nil {
 			return fmt.Errorf("initialize the cluster: %w", err)
 		}

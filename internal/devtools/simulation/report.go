@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"restripe/internal/admin"
+	"restripe/internal/admin/waveadmin"
 	"restripe/internal/base/clock"
 	"restripe/internal/base/qos"
 	"restripe/internal/metadata/volumemeta"
@@ -87,9 +87,9 @@ type WaveReport struct {
 	WireRatio float64
 }
 
-func newWaveReport(wave *admin.ConversionReport, counters Counters) WaveReport {
+func newWaveReport(wave *waveadmin.ConversionReport, counters Counters) WaveReport {
 	return WaveReport{
-		HasFinished: wave.State == admin.ConversionFinished, Seconds: wave.DurationSeconds, ProgressFraction: wave.ProgressFraction,
+		HasFinished: wave.State == waveadmin.ConversionFinished, Seconds: wave.DurationSeconds, ProgressFraction: wave.ProgressFraction,
 		NetworkRatio: divideCounts(wave.Measured.NetworkBytes, wave.Minimum.NetworkBytes),
 		WireRatio:    divideCounts(counters.Traffic[qos.ClassConversion].ByteCount, wave.Minimum.NetworkBytes),
 		ReadRatio:    divideCounts(wave.Measured.DiskReadBytes, wave.Minimum.DiskReadBytes),

@@ -11,7 +11,7 @@ import (
 	"slices"
 	"time"
 
-	"restripe/internal/admin"
+	"restripe/internal/admin/waveadmin"
 	"restripe/internal/base/clock"
 	"restripe/internal/base/qos"
 	"restripe/internal/base/timewindow"
@@ -252,12 +252,12 @@ func (run *yearRun) waitForAdvice(ctx context.Context) error {
 		if err := cmp.Or(cohortErr, statusErr); err != nil {
 			return err
 		}
-		isActive := status.Conversion != nil && status.Conversion.State != admin.ConversionFinished
+		isActive := status.Conversion != nil && status.Conversion.State != waveadmin.ConversionFinished
 		if sentBytes := run.sumStorageCounters().Traffic[qos.ClassConversion].ByteCount; isActive && !run.window.IsOpen(time.Now()) {
 			run.report.BytesOutsideWindow += sentBytes - startBytes + status.Conversion.ConvertedBytes
 			startBytes, hasWaited = sentBytes, true
 		}
-		isAdvised := slices.ContainsFunc(cohorts, func(cohort admin.Cohort) bool {
+		isAdvised := slices.ContainsFunc(cohorts, func(cohort waveadmin.Cohort) bool {
 			_, isChange := cohort.GetWaveRequest()
 			return isChange
 		})

@@ -8,7 +8,8 @@ import (
 	"strings"
 	"time"
 
-	"restripe/internal/admin"
+	"restripe/internal/admin/statusadmin"
+	"restripe/internal/admin/waveadmin"
 	"restripe/internal/metadata/volumemeta"
 )
 
@@ -77,7 +78,7 @@ func (script YearScript) getScenario() Scenario {
 type YearReport struct {
 	Months []MonthReport
 	// Waves is the cluster's history, the latest first.
-	Waves []*admin.ConversionReport
+	Waves []*waveadmin.ConversionReport
 	// WindowWaitCount reviews had a wave that waited for the window. BytesOutsideWindow were sent or converted meanwhile.
 	WindowWaitCount    int
 	BytesOutsideWindow int64
@@ -101,7 +102,7 @@ type MonthReport struct {
 	MinNines float64
 }
 
-func (month *MonthReport) setState(status *admin.Status, cohorts []admin.Cohort) {
+func (month *MonthReport) setState(status *statusadmin.Status, cohorts []waveadmin.Cohort) {
 	month.LogicalBytes, month.StoredBytes, month.MinNines = status.LogicalBytes, status.StoredBytes, math.MaxFloat64
 	for _, cohort := range cohorts {
 		month.Policies = append(month.Policies, fmt.Sprint(cohort.Name, " ", cohort.Policy))

@@ -11,7 +11,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/admin"
+	"restripe/internal/admin/statusadmin"
+	"restripe/internal/admin/waveadmin"
 	"restripe/internal/base/errkind"
 	"restripe/internal/erasure"
 	"restripe/internal/gateway/object"
@@ -31,7 +32,7 @@ func TestBackgroundWork(t *testing.T) {
 	t.Run("NodeLoss", func(t *testing.T) { testNodeLoss(t, c) })
 }
 
-func (c *testCluster) requireLogicalBytes(t *testing.T, expected int) *admin.Status {
+func (c *testCluster) requireLogicalBytes(t *testing.T, expected int) *statusadmin.Status {
 	t.Helper()
 	require.NoError(t, c.admin.CollectGarbage(c.ctx, true))
 	status, err := c.admin.GetStatus(c.ctx)
@@ -41,7 +42,7 @@ func (c *testCluster) requireLogicalBytes(t *testing.T, expected int) *admin.Sta
 }
 
 func (c *testCluster) convertTo(t *testing.T, dataCount int) {
-	report, err := c.admin.StartConversion(c.ctx, admin.ConversionRequest{Profile: erasure.Profile{DataCount: dataCount, ParityCount: 3}})
+	report, err := c.admin.StartConversion(c.ctx, waveadmin.ConversionRequest{Profile: erasure.Profile{DataCount: dataCount, ParityCount: 3}})
 	require.NoError(t, err)
 	_, err = c.admin.WaitForConversion(c.ctx, report, nil)
 	require.NoError(t, err)

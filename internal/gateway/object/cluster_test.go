@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/admin"
+	"restripe/internal/admin/configadmin"
 	"restripe/internal/base/errkind"
 	"restripe/internal/cluster/mapclient"
 	"restripe/internal/config"
@@ -103,7 +104,7 @@ func startClusterWithRoles(t *testing.T, roles [][]config.Role) *testCluster {
 	// The buckets stay as gateway.CreateBucket spreads them.
 	settings.RangeSplitObjects = 0
 	settings.ChunkSize, settings.TabletCount, settings.GarbageDelay = chunkSize, tabletCount, 0
-	require.NoError(t, c.admin.InitializeCluster(ctx, admin.InitRequest{Settings: settings, AccessKey: "access", SecretKey: "secret"}))
+	require.NoError(t, c.admin.InitializeCluster(ctx, configadmin.InitRequest{Settings: settings, AccessKey: "access", SecretKey: "secret"}))
 	require.NoError(t, c.admin.WaitUntilReady(ctx, names))
 	return c
 }

@@ -1,0 +1,242 @@
+package nodeadmin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/dustin/go-humanize/english"
+
+	"restripe/internal/admin/describe"
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/topology"
+	"restripe/internal/cluster"
+	"restripe/internal/cluster/reconfig"
+	"restripe/internal/cluster/voterplan"
+	"restripe/internal/config"
+	"restripe/internal/control/reporting"
+	"restripe/internal/erasure"
+)
+
+// StartDrain begins to move everything off the selected nodes, unless the other nodes cannot take it.
+// Without allowsOtherCohorts, only the nodes of each volume's own cohort count.
+func (client *Client) StartDrain(ctx context.Context, selector cluster.NodeSelector, allowsOtherCohorts bool) error {
+	check := func(selected selection) error {
+		plan, err := client.planDrain(ctx, selected, allowsOtherCohorts)
+		if err != nil {
+			return err
+		}
+		return plan.GetError()
+	}
+	return client.changeIntents(ctx, selector, intentChange{check: check, apply: cluster.NewDrainChange(allowsOtherCohorts)})
+}
+
+// CancelDrain returns the selected nodes to service. What has moved stays where it is. It returns the fitted profile of each
+// cohort whose policy is too wide for the failure domain.
+func (client *Client) CancelDrain(ctx context.Context, selector cluster.NodeSelector) (narrowed map[string]erasure.Profile, err error) {
+	err = client.changeIntents(ctx, selector, intentChange{apply: func(node *cluster.Node) {
+		node.Intent.IsDraining, node.Intent.AllowsOtherCohorts = false, false
+	}})
+	if err != nil {
+		return nil, err
+	}
+	return client.listNarrowedProfiles(ctx)
+}
+
+// PlanDrain runs the checks of StartDrain, and changes nothing.
+func (client *Client) PlanDrain(ctx context.Context, selector cluster.NodeSelector, allowsOtherCohorts bool) (*DrainPlan, error) {
+	selected, err := client.selectNodes(ctx, selector)
+	if err != nil {
+		return nil, err
+	}
+	return client.planDrain(ctx, selected, allowsOtherCohorts)
+}
+
+func (client *Client) planDrain(ctx context.Context, selected selection, allowsOtherCohorts bool) (*DrainPlan, error) {
+	selected, silent, err := client.probeSelection(ctx, selected)
+	if err != nil {
+		return nil, err
+	}
+	selected.Map = selected.PreviewNodes(silent, markStopped)
+	usage, err := reporting.CollectNodeUsage(ctx, client.Cluster, selected.Map)
+	if err != nil {
+		return nil, err
+	}
+	draining := selected.PreviewNodes(selected.listIDs(), cluster.NewDrainChange(allowsOtherCohorts))
+	drainingIDs := cluster.ListNodeIDs(draining.ListNodes(func(node cluster.Node) bool { return node.Intent.IsDraining }))
+	reasons := slices.Concat(
+		listWriteObstacles(draining), listPlacementObstacles(selected.Map, selected.listIDs(), cluster.NewDrainChange(allowsOtherCohorts)),
+		listToleranceObstacles(selected.Map, draining),
+		listGatewayObstacles(draining.PreviewNodes(drainingIDs, markStopped), selected.nodes), listSpaceObstacles(draining, usage), listReplicaObstacles(draining),
+	)
+	if cohortReasons := listCohortObstacles(selected, usage, allowsOtherCohorts); len(cohortReasons) > 0 {
+		return newDrainPlan(selected, usage, nil, append(reasons, cohortReasons...)), nil
+	}
+	request := reporting.PreviewRequest{Nodes: selected.listIDs(), IsDrain: true, AllowsOtherCohorts: allowsOtherCohorts}
+	preview, err := reporting.CollectPreviews(ctx, client.Cluster, selected.Map, request)
+	if preview.Refusals.VolumeCount > 0 {
+		reasons = append(reasons, describeRefusals(preview.Refusals, "cannot move"))
+	}
+	return newDrainPlan(selected, usage, preview.CopiedBytes, reasons), err
+}
+
+// listWriteObstacles names the lack of nodes for a new volume under the policy of some cohort.
+func listWriteObstacles(clusterMap *cluster.Map) []string {
+	nodes := clusterMap.ListNodes(func(node cluster.Node) bool { return node.IsUpStorage() && node.IsInService() })
+	requiredCount := 0
+	for cohort := range clusterMap.CountCohortNodes() {
+		requiredCount = max(requiredCount, clusterMap.GetWriteNodeCount(clusterMap.GetPolicy(cohort).Profile))
+	}
+	if len(nodes) < requiredCount {
+		return []string{fmt.Sprintf("a write needs %d storage nodes, and %d would be usable", requiredCount, len(nodes))}
+	}
+	return nil
+}
+
+// listToleranceObstacles repeats a check of the root, so that a refusal has all of its reasons.
+func listToleranceObstacles(before, draining *cluster.Map) []string {
+	if err := reconfig.CheckRequiredDomains(draining, before); err != nil {
+		return []string{err.Error()}
+	}
+	return nil
+}
+
+func listSpaceObstacles(clusterMap *cluster.Map, usage reporting.UsageReport) []string {
+	var requiredBytes, freeBytes int64
+	for id, node := range clusterMap.Nodes {
+		if node.Intent.IsDraining {
+			requiredBytes += usage.Nodes[id].StoredBytes
+		} else if !node.State.NeedsRebuild() {
+			freeBytes += node.FreeBytes
+		}
+	}
+	if requiredBytes > freeBytes {
+		return []string{fmt.Sprintf("the draining nodes hold %d bytes, and the others have %d free", requiredBytes, freeBytes)}
+	}
+	return nil
+}
+
+// listReplicaObstacles names the first tablet that cannot replace its draining members, or would lose its rack tolerance.
+func listReplicaObstacles(clusterMap *cluster.Map) []string {
+	// Maintenance only delays a replacement.
+	returning := clusterMap.ListNodes(func(node cluster.Node) bool { return node.IsInMaintenance() && !node.State.NeedsRebuild() })
+	clusterMap = clusterMap.PreviewNodes(cluster.ListNodeIDs(returning), markReturned)
+	isDraining := func(member topology.Peer) bool { return clusterMap.Nodes[member.ID].Intent.IsDraining }
+	for _, id := range slices.Sorted(maps.Keys(clusterMap.Tablets)) {
+		members := clusterMap.Tablets[id].Members
+		if !slices.ContainsFunc(members, isDraining) {
+			continue
+		}
+		if placed := voterplan.PlaceMembers(clusterMap, members); slices.ContainsFunc(placed, isDraining) {
+			return []string{fmt.Sprintf("tablet %d needs %d members, and too few other nodes with the %s role are up", id, len(placed), config.RoleMetadata)}
+		} else if clusterMap.SurvivesRackLoss(members) && !clusterMap.SurvivesRackLoss(placed) {
+			return []string{fmt.Sprintf("too few other racks with the %s role: tablet %d would not survive the loss of a rack", config.RoleMetadata, id)}
+		}
+	}
+	return nil
+}
+
+// WaitForDrain returns once the selected nodes are empty. It fails if their drain is cancelled or blocked.
+func (client *Client) WaitForDrain(ctx context.Context, selector cluster.NodeSelector, onProgress func(pending string)) error {
+	return client.WaitUntil(ctx, func() (string, error) {
+		selected, err := client.selectNodes(ctx, selector)
+		if err != nil {
+			return "", err
+		}
+		usage, err := reporting.CollectNodeUsage(ctx, client.Cluster, selected.Map)
+		if err != nil {
+			return "", err
+		}
+		pending, err := describeDrain(selected, usage)
+		onProgress(pending)
+		return pending, err
+	})
+}
+
+func describeDrain(selected selection, usage reporting.UsageReport) (pending string, err error) {
+	var total NodeEntry
+	for _, node := range newNodeReport(selected, usage).Nodes {
+		if !node.IsDraining {
+			return "", errkind.Conflict.Errorf("the drain of node %s has been cancelled", node.Name)
+		}
+		total.ShardCount += node.ShardCount
+		total.StoredBytes += node.StoredBytes
+		total.ReplicaCount += node.ReplicaCount
+	}
+	if total.IsEmpty() {
+		return "", nil
+	}
+	if total.ShardCount > 0 && usage.Drain.IsBlocked() {
+		return "", errors.New("the drain is blocked: " + describeRefusals(usage.Drain, "cannot move"))
+	}
+	pending = fmt.Sprintf("%s (%s) and %s remain",
+		english.Plural(total.ShardCount, "shard", ""), config.Size(total.StoredBytes), english.Plural(total.ReplicaCount, "tablet replica", ""))
+	if total.ShardCount == 0 {
+		return describe.JoinReasons(append([]string{pending}, listReplicaObstacles(selected.Map)...)), nil
+	}
+	return pending + "; " + describe.FormatBacklog(usage.Drain, "a move"), nil
+}
+
+// DrainPlan is what a drain would move, and why it would be refused.
+type DrainPlan struct {
+	// Nodes are the selected ones, with what they hold now.
+	Nodes        []NodeEntry `json:"nodes"`
+	ShardCount   int         `json:"shard_count"`
+	StoredBytes  int64       `json:"stored_bytes"`
+	ReplicaCount int         `json:"replica_count"`
+	// CopiedBytesByCohort is what the other nodes of each cohort would receive. It includes the shards that must move
+	// with those of Nodes, and omits the volumes that cannot move or are moving already.
+	CopiedBytesByCohort map[string]int64 `json:"copied_bytes_by_cohort"`
+	DestinationCount    int              `json:"destination_count"`
+	// DurationSeconds is estimated from the repair cap and the rates of the disks.
+	DurationSeconds float64 `json:"duration_seconds"`
+	// IsPossible is true if Reasons is empty.
+	IsPossible bool     `json:"possible"`
+	Reasons    []string `json:"reasons"`
+}
+
+func newDrainPlan(selected selection, usage reporting.UsageReport, copied reporting.NodeBytes, reasons []string) *DrainPlan {
+	plan := &DrainPlan{
+		Nodes: newNodeReport(selected, usage).Nodes, CopiedBytesByCohort: map[string]int64{},
+		IsPossible: len(reasons) == 0, Reasons: append([]string{}, reasons...),
+	}
+	for _, node := range plan.Nodes {
+		plan.ShardCount += node.ShardCount
+		plan.StoredBytes += node.StoredBytes
+		plan.ReplicaCount += node.ReplicaCount
+	}
+	for id, byteCount := range copied {
+		if byteCount > 0 {
+			plan.CopiedBytesByCohort[selected.Nodes[id].Cohort] += byteCount
+			plan.DestinationCount++
+		}
+	}
+	demands := reporting.LinkDemands{}
+	for id, byteCount := range copied {
+		demands[id] = reporting.LinkDemand{ReceivedBytes: byteCount}
+	}
+	for _, node := range selected.nodes {
+		demands[node.ID] = reporting.LinkDemand{SentBytes: usage.Nodes[node.ID].StoredBytes}
+	}
+	plan.DurationSeconds = demands.EstimateDrain(selected.Map).Seconds()
+	return plan
+}
+
+// GetError returns nil if the drain is possible.
+func (plan *DrainPlan) GetError() error {
+	if plan.IsPossible {
+		return nil
+	}
+	return errkind.Conflict.Errorf("the drain is refused: %s", describe.JoinReasons(plan.Reasons))
+}
+
+// listNarrowedProfiles returns each fitted profile that differs from its cohort's policy.
+func (client *Client) listNarrowedProfiles(ctx context.Context) (map[string]erasure.Profile, error) {
+	current, err := client.Cluster.SyncMap(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return current.ListFittedProfiles(), nil
+}

@@ -1,0 +1,110 @@
+package nodeadmin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"restripe/internal/admin/adminconn"
+	"restripe/internal/admin/describe"
+	"restripe/internal/base/errkind"
+	"restripe/internal/cluster"
+	"restripe/internal/control/converter"
+	"restripe/internal/control/coordinator"
+	"restripe/internal/control/reporting"
+	"restripe/internal/metadata"
+)
+
+// RebalanceReport holds the moves that would even out the nodes of some cohorts.
+type RebalanceReport struct {
+	IsRunning bool `json:"running"`
+	// MovingCount volumes are being copied. Planned and PlannedBytes are those that have yet to begin.
+	MovingCount  int             `json:"moving_volume_count"`
+	Planned      Backlog         `json:"planned"`
+	PlannedBytes int64           `json:"planned_bytes"`
+	Nodes        []RebalanceNode `json:"nodes"`
+}
+
+// RebalanceNode has the bytes on a node now, after the moves, and in proportion to its capacity.
+type RebalanceNode struct {
+	Name         string `json:"name"`
+	Cohort       string `json:"cohort"`
+	StoredBytes  int64  `json:"stored_bytes"`
+	PlannedBytes int64  `json:"planned_bytes"`
+	TargetBytes  int64  `json:"target_bytes"`
+}
+
+// PlanRebalance changes nothing. Empty cohorts select those of the running rebalance, or else all.
+func (client *Client) PlanRebalance(ctx context.Context, cohorts []string) (*RebalanceReport, error) {
+	clusterMap, err := client.Cluster.SyncMap(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := clusterMap.ValidateCohorts(cohorts); err != nil {
+		return nil, err
+	}
+	if len(cohorts) == 0 {
+		cohorts = clusterMap.Rebalance.Cohorts
+	}
+	usage, err := reporting.CollectNodeUsage(ctx, client.Cluster, clusterMap)
+	if err != nil {
+		return nil, err
+	}
+	plan, err := converter.RunRebalancePass(ctx, client.Cluster, clusterMap, cohorts, usage, 0)
+	report := &RebalanceReport{
+		IsRunning: clusterMap.Rebalance.IsRunning(), MovingCount: usage.Moves.VolumeCount, Planned: newBacklog(plan.Planned), PlannedBytes: plan.PlannedBytes,
+	}
+	for _, node := range clusterMap.ListNodes(cluster.Node.IsUpStorage) {
+		if load, exists := plan.Balance[node.ID]; exists {
+			report.Nodes = append(report.Nodes, RebalanceNode{node.Name, node.Cohort, usage.Nodes[node.ID].StoredBytes, load.StoredBytes, load.TargetBytes})
+		}
+	}
+	return report, err
+}
+
+// StartRebalance starts or resumes a rebalance of cohorts, or of all if that is empty.
+func (client *Client) StartRebalance(ctx context.Context, cohorts []string) error {
+	_, err := adminconn.CallRoot(ctx, client.Conn, coordinator.SetRebalance, coordinator.RebalanceRequest{IsRunning: true, Cohorts: cohorts})
+	return err
+}
+
+// StopRebalance discards the copies in progress. What has moved stays where it is.
+func (client *Client) StopRebalance(ctx context.Context) error {
+	_, err := adminconn.CallRoot(ctx, client.Conn, coordinator.SetRebalance, coordinator.RebalanceRequest{})
+	return err
+}
+
+// WaitForRebalance returns once the rebalance has finished, and fails if it is stopped or blocked.
+func (client *Client) WaitForRebalance(ctx context.Context, onProgress func(pending string)) error {
+	var blockage adminconn.BlockageTimer
+	return client.WaitUntil(ctx, func() (string, error) {
+		clusterMap, err := client.Cluster.SyncMap(ctx)
+		if err != nil {
+			return "", err
+		}
+		if clusterMap.Rebalance.IsStopped {
+			return "", errkind.Conflict.Errorf("the rebalance has been stopped")
+		}
+		if !clusterMap.Rebalance.IsRunning() {
+			return "", nil
+		}
+		progress, err := adminconn.CallRoot(ctx, client.Conn, coordinator.GetRebalanceProgress, metadata.Empty{})
+		if err != nil || !progress.StartedAt.Equal(clusterMap.Rebalance.StartedAt) {
+			return "the moves are being planned", err
+		}
+		pending := describeRebalance(clusterMap, progress.Backlog)
+		if blockage.AddObservation(progress.Backlog.IsBlocked(), progress.ObservedAt) > adminconn.BlockedTimeout {
+			return "", errors.New("the rebalance is blocked: " + pending)
+		}
+		onProgress(pending)
+		return pending, nil
+	})
+}
+
+func describeRebalance(clusterMap *cluster.Map, backlog reporting.Backlog) string {
+	description := describe.FormatBacklog(backlog, "a move")
+	if awaited := clusterMap.ListAwaitedNodes(); len(awaited) > 0 {
+		description += fmt.Sprintf("; node %s is down or in maintenance", awaited[0].Name)
+	}
+	return description
+}

@@ -1,0 +1,275 @@
+package nodeadmin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/dustin/go-humanize/english"
+
+	"restripe/internal/admin/adminconn"
+	"restripe/internal/admin/describe"
+	"restripe/internal/base/clock"
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/topology"
+	"restripe/internal/cluster"
+	"restripe/internal/config"
+	"restripe/internal/control/coordinator/clusterstate"
+	"restripe/internal/control/replicaset"
+	"restripe/internal/control/reporting"
+	"restripe/internal/tablet"
+)
+
+// loadBalancerDelay lets a load balancer that polls every 2 seconds find a gateway ready twice, before the next one stops.
+const loadBalancerDelay = 6 * time.Second
+
+// ErrUnsafeStop means that some nodes should not be stopped now.
+const ErrUnsafeStop errkind.Kind = "unsafe stop"
+
+// StopReport says whether Nodes may stop. Nodes that are down, silent, unaudited or in maintenance count as stopped already.
+type StopReport struct {
+	IsSafe bool     `json:"safe"`
+	Nodes  []string `json:"nodes"`
+	// StoppedNodes are the other nodes that are down, silent or in maintenance.
+	StoppedNodes []string `json:"stopped_nodes"`
+	// MinFaultTolerance is the number of further node losses that all volumes and tablets on the nodes would survive.
+	MinFaultTolerance int `json:"min_fault_tolerance"`
+	// Reasons is empty if the stop is safe.
+	Reasons []string `json:"reasons"`
+	// leaderCount is the number of tablets that the nodes lead and could hand over. openCount volumes on them take writes.
+	leaderCount, openCount int
+	// lacksMaintenance is true if one of Nodes is not in maintenance.
+	lacksMaintenance bool
+}
+
+// GetError returns an ErrUnsafeStop with the reasons, or nil.
+func (report *StopReport) GetError() error {
+	if report.IsSafe {
+		return nil
+	}
+	subject := describe.JoinNames(report.Nodes)
+	if len(report.StoppedNodes) > 0 {
+		subject += " in addition to " + describe.JoinNames(report.StoppedNodes)
+	}
+	return ErrUnsafeStop.Errorf("it is not safe to stop %s: %s", subject, describe.JoinReasons(report.Reasons))
+}
+
+// CheckStop changes nothing, so its answer does not bind other administrators. That of StartMaintenance does.
+func (client *Client) CheckStop(ctx context.Context, selector cluster.NodeSelector) (*StopReport, error) {
+	selected, err := client.selectNodes(ctx, selector)
+	if err != nil {
+		return nil, err
+	}
+	return client.checkStop(ctx, selected)
+}
+
+// probeSelection returns selected under a map that has the verdicts of fresh probes, and the nodes that are silent.
+func (client *Client) probeSelection(ctx context.Context, selected selection) (selection, []topology.NodeID, error) {
+	silent, err := client.ListUnresponsiveNodes(ctx)
+	if err != nil {
+		return selected, nil, err
+	}
+	clusterMap, err := client.Cluster.SyncMap(ctx)
+	if err != nil {
+		return selected, nil, err
+	}
+	return selected.updateMap(clusterMap), silent, nil
+}
+
+func (client *Client) checkStop(ctx context.Context, selected selection) (*StopReport, error) {
+	startedAt := time.Now()
+	// Every node is probed first, so a restart that the map has missed counts too.
+	silent, err := client.ListUnresponsiveNodes(ctx)
+	if err != nil {
+		return nil, err
+	}
+	// A reply from before startedAt may be that of a process whose node is up again with an empty disk.
+	health, err := adminconn.CallRoot(ctx, client.Conn, clusterstate.GetReport, time.Since(startedAt))
+	if err != nil {
+		return nil, err
+	}
+	clusterMap, err := client.Cluster.SyncMapToVersion(ctx, health.MapVersion)
+	if err != nil {
+		return nil, err
+	}
+	request := reporting.PreviewRequest{
+		Nodes: selected.listIDs(), NeedsMargin: true,
+		AlsoStopped: append(silent, cluster.ListNodeIDs(clusterMap.ListNodes(cluster.Node.IsInMaintenance))...),
+	}
+	preview, err := reporting.CollectPreviews(ctx, client.Cluster, clusterMap, request)
+	if err != nil {
+		return nil, err
+	}
+	stopped := clusterMap.PreviewNodes(slices.Concat(request.Nodes, request.AlsoStopped), markStopped)
+	report := &StopReport{
+		MinFaultTolerance: min(preview.MinTolerance, clusterMap.Settings.Code.ParitySlots), StoppedNodes: []string{}, Reasons: []string{}, openCount: preview.OpenCount,
+	}
+	if preview.Refusals.VolumeCount > 0 {
+		report.Reasons = append(report.Reasons, describeRefusals(preview.Refusals, english.PluralWord(preview.Refusals.VolumeCount, "is", "are")+" at risk"))
+	}
+	selected = selected.updateMap(clusterMap)
+	report.addNodes(stopped, selected.nodes)
+	if slices.ContainsFunc(selected.nodes, cluster.Node.IsUpStorage) {
+		report.Reasons = append(report.Reasons, listPlacementObstacles(clusterMap.PreviewNodes(silent, markStopped), request.Nodes, markStopped)...)
+	}
+	for _, membership := range health.Memberships {
+		report.addTablet(clusterMap, stopped, membership, request.Nodes)
+	}
+	report.IsSafe = len(report.Reasons) == 0
+	return report, nil
+}
+
+func (report *StopReport) addNodes(stopped *cluster.Map, nodes []cluster.Node) {
+	for _, node := range nodes {
+		report.Nodes = append(report.Nodes, node.Name)
+		report.lacksMaintenance = report.lacksMaintenance || !stopped.Nodes[node.ID].IsInMaintenance()
+	}
+	for _, node := range stopped.ListNodes(func(node cluster.Node) bool { return node.State == cluster.NodeDown || node.State == cluster.NodeLost }) {
+		if !slices.Contains(report.Nodes, node.Name) {
+			report.StoppedNodes = append(report.StoppedNodes, node.Name)
+		}
+	}
+	if slices.ContainsFunc(nodes, cluster.Node.IsUpStorage) {
+		report.Reasons = append(report.Reasons, listWriteObstacles(stopped)...)
+	}
+	report.Reasons = append(report.Reasons, listGatewayObstacles(stopped, nodes)...)
+}
+
+// addTablet checks every step of a change of members, because the change can advance between the check and the stop.
+func (report *StopReport) addTablet(clusterMap, stopped *cluster.Map, membership replicaset.Membership, ids []topology.NodeID) {
+	reason := ""
+	for _, voters := range membership.ListVoterSets(clusterMap) {
+		remainingCount, selectedCount := 0, 0
+		for _, member := range voters {
+			// A learner catches up before it votes.
+			if slices.Contains(ids, member.Peer.ID) {
+				selectedCount++
+			} else if (member.IsCurrent || !member.IsVoter) && stopped.Nodes[member.Peer.ID].State == cluster.NodeUp {
+				remainingCount++
+			}
+		}
+		if selectedCount == 0 {
+			continue
+		}
+		tolerance := remainingCount - (len(voters)/2 + 1)
+		report.MinFaultTolerance = min(report.MinFaultTolerance, tolerance)
+		if reason == "" && tolerance < reporting.GetRequiredTolerance(remainingCount+selectedCount < len(voters)) {
+			reason = fmt.Sprintf("tablet %d %s, with %d of %d voters", membership.Tablet, reporting.DescribeTolerance(tolerance), remainingCount, len(voters))
+		} else if err := checkSpaceAfterStop(stopped, voters, membership.MembersLowOnSpace); reason == "" && err != nil {
+			reason = fmt.Sprintf("tablet %d would refuse writes: %v", membership.Tablet, err)
+		}
+	}
+	if reason != "" {
+		report.Reasons = append(report.Reasons, reason)
+	}
+	isSuccessor := func(member tablet.Member) bool {
+		return member.IsVoter && member.IsCurrent && stopped.Nodes[member.Peer.ID].IsInService()
+	}
+	if slices.Contains(ids, membership.Leader) && slices.ContainsFunc(membership.Members, isSuccessor) {
+		report.leaderCount++
+	}
+}
+
+// checkSpaceAfterStop fails if a quorum of voters would need one of lowIDs, unless the tablet refuses writes already.
+func checkSpaceAfterStop(stopped *cluster.Map, voters []tablet.Member, lowIDs []topology.NodeID) error {
+	var before, after []tablet.Member
+	for _, member := range voters {
+		member.IsVoter, member.IsCurrent = true, member.IsCurrent || !member.IsVoter
+		before = append(before, member)
+		member.IsAwaited, member.IsCurrent = false, member.IsCurrent && stopped.Nodes[member.Peer.ID].State == cluster.NodeUp
+		after = append(after, member)
+	}
+	isLow := func(id topology.NodeID) bool { return slices.Contains(lowIDs, id) }
+	if acceptsWrites := tablet.CheckVoterSpace(before, isLow) == nil; !acceptsWrites {
+		return nil
+	}
+	return tablet.CheckVoterSpace(after, isLow)
+}
+
+// MaintenanceRequest puts nodes in maintenance, or extends it, until Duration from now.
+type MaintenanceRequest struct {
+	cluster.NodeSelector
+	Duration time.Duration
+	// ShouldWait repeats the check until the stop is safe. IsForced ignores its result.
+	ShouldWait, IsForced bool
+}
+
+// StartMaintenance returns once the nodes may be stopped: they are in maintenance, take no writes and lead no tablet.
+func (client *Client) StartMaintenance(ctx context.Context, request MaintenanceRequest, onProgress func(pending string)) (report *StopReport, err error) {
+	check := func(selected selection) (err error) {
+		if report, err = client.checkStop(ctx, selected); err != nil || request.IsForced {
+			return err
+		}
+		return report.GetError()
+	}
+	err = client.WaitUntil(ctx, func() (string, error) {
+		err := client.changeIntents(ctx, request.NodeSelector, intentChange{check: check, maintenanceDuration: request.Duration})
+		if request.ShouldWait && errkind.GetKind(err) == ErrUnsafeStop {
+			onProgress(err.Error())
+			return err.Error(), nil
+		}
+		return "", err
+	})
+	if err != nil {
+		return nil, err
+	}
+	// Only now can no volume be opened on the nodes or move to them, so the check is repeated.
+	err = client.WaitUntil(ctx, func() (pending string, err error) {
+		if report, err = client.CheckStop(ctx, request.NodeSelector); err == nil {
+			pending, err = report.describePendingStop(request.IsForced)
+		}
+		onProgress(pending)
+		return pending, err
+	})
+	return report, err
+}
+
+// describePendingStop returns "" if the nodes of a maintenance may stop. It fails if that maintenance is over, because
+// the check would then not bind other administrators, and the nodes would get new volumes.
+func (report *StopReport) describePendingStop(isForced bool) (string, error) {
+	isBusy := report.leaderCount+report.openCount > 0
+	switch {
+	case report.lacksMaintenance && (isBusy || !isForced):
+		return "", errkind.Conflict.Errorf("the maintenance has expired or been ended before the nodes could be stopped")
+	case !report.IsSafe && !isForced:
+		return "maintenance has started, but " + report.GetError().Error(), nil
+	case isBusy:
+		return fmt.Sprintf("maintenance has started, but the nodes still lead %s and have %s",
+			english.Plural(report.leaderCount, "tablet", ""), english.Plural(report.openCount, "open volume", "")), nil
+	}
+	return "", nil
+}
+
+// EndMaintenance returns the selected nodes to service. One that has been down for the repair delay is then lost.
+func (client *Client) EndMaintenance(ctx context.Context, selector cluster.NodeSelector, shouldWait bool) error {
+	if shouldWait {
+		if err := client.WaitUntil(ctx, func() (string, error) { return client.describeAbsentNode(ctx, selector) }); err != nil {
+			return err
+		}
+	}
+	hasGateway := false
+	err := client.changeIntents(ctx, selector, intentChange{apply: func(node *cluster.Node) {
+		node.Intent.MaintenanceExpiry = 0
+		hasGateway = hasGateway || node.HasRole(config.RoleGateway)
+	}})
+	if err != nil || !shouldWait || !hasGateway {
+		return err
+	}
+	return clock.Sleep(ctx, loadBalancerDelay)
+}
+
+// describeAbsentNode names a selected node that does not answer a probe now, if there is one.
+func (client *Client) describeAbsentNode(ctx context.Context, selector cluster.NodeSelector) (string, error) {
+	silent, err := client.ListUnresponsiveNodes(ctx)
+	if err != nil {
+		return "", err
+	}
+	selected, err := client.selectNodes(ctx, selector)
+	for _, node := range selected.nodes {
+		if node.State != cluster.NodeUp || slices.Contains(silent, node.ID) {
+			return fmt.Sprintf("node %s is not up", node.Name), nil
+		}
+	}
+	return "", err
+}

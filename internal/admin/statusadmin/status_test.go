@@ -1,0 +1,118 @@
+package statusadmin
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/admin/describe"
+	"restripe/internal/base/topology"
+	"restripe/internal/cluster"
+	"restripe/internal/config"
+	"restripe/internal/control/coordinator/clusterstate"
+	"restripe/internal/control/replicaset"
+	"restripe/internal/metadata"
+	"restripe/internal/tablet"
+)
+
+// statusScenario is a cluster of 12 nodes with all roles, which are the voters of tablet 1.
+type statusScenario struct {
+	// The first downCount nodes are down, the next silentCount are silent, and the next laggingCount are not current.
+	downCount, silentCount, laggingCount int
+	stale                                *clusterstate.StaleTablet
+	failure                              string
+	dataTolerance                        int
+}
+
+func (scenario statusScenario) buildStatus() *Status {
+	delta := cluster.Delta{Version: 1, Config: &cluster.Config{Settings: metadata.NewDefaultSettings()}}
+	delta.Config.Settings.TabletCount = 0
+	report := clusterstate.Report{TabletFailures: map[tablet.ID]string{1: scenario.failure}}
+	report.Totals.LogicalBytes = 100
+	report.Totals.LogicalBytesByFaultTolerance = map[int]int64{scenario.dataTolerance: 100}
+	entry, membership := cluster.Tablet{ID: 1}, replicaset.Membership{Tablet: 1, Leader: 12}
+	for index := range 12 {
+		node := cluster.Node{State: cluster.NodeUp, NodeInfo: cluster.NodeInfo{
+			ID: topology.NodeID(index + 1), Name: fmt.Sprint("n", index), Rack: fmt.Sprint("r", index),
+			Address: fmt.Sprintf("host%d:1", index), Cohort: config.DefaultCohort, CapacityBytes: 1 << 40, FreeBytes: 1 << 39,
+			Roles: []config.Role{config.RoleStorage, config.RoleGateway, config.RoleMetadata},
+		}}
+		if index < scenario.downCount {
+			node.State = cluster.NodeDown
+		} else if index < scenario.downCount+scenario.silentCount {
+			report.SilentNodes = append(report.SilentNodes, node.ID)
+		}
+		isCurrent := index >= scenario.downCount+scenario.silentCount+scenario.laggingCount
+		membership.Members = append(membership.Members, tablet.Member{Peer: node.GetPeer(), IsVoter: true, IsCurrent: isCurrent})
+		entry.Members = append(entry.Members, node.GetPeer())
+		delta.Nodes = append(delta.Nodes, node)
+	}
+	delta.Tablets = []cluster.Tablet{entry}
+	if scenario.stale != nil {
+		report.StaleTablets = []clusterstate.StaleTablet{*scenario.stale}
+	}
+	if scenario.stale == nil || scenario.stale.HasAnswered {
+		report.Memberships = []replicaset.Membership{membership}
+	}
+	return newStatus(new(cluster.Map).ApplyDelta(delta), report)
+}
+
+func TestStatusDistinguishesUnknownFromOutage(t *testing.T) {
+	late := &clusterstate.StaleTablet{ID: 1, Age: time.Minute}
+	outdated := &clusterstate.StaleTablet{ID: 1, Age: time.Minute, HasAnswered: true}
+	for name, test := range map[string]struct {
+		scenario          statusScenario
+		expectedHealth    Health
+		expectedTolerance int
+		isToleranceKnown  bool
+	}{
+		"all answer":              {statusScenario{}, HealthHealthy, 3, true},
+		"late tablet":             {statusScenario{stale: late}, HealthUnknown, 3, false},
+		"outdated summary":        {statusScenario{stale: outdated}, HealthUnknown, 3, false},
+		"late tablet and nodes":   {statusScenario{stale: late, silentCount: 12}, HealthUnknown, 3, false},
+		"error beside late nodes": {statusScenario{stale: late, silentCount: 12, failure: "no leader"}, HealthUnknown, 3, false},
+		"late voters":             {statusScenario{silentCount: 11}, HealthUnknown, 3, false},
+		"lagging quorum":          {statusScenario{laggingCount: 11}, HealthUnknown, 3, false},
+		"lagging minority":        {statusScenario{laggingCount: 3}, HealthDegraded, 2, true},
+		"late tablet, 3 down":     {statusScenario{stale: late, downCount: 3}, HealthDegraded, 2, false},
+		"quorum is down":          {statusScenario{stale: late, downCount: 6}, HealthOutage, -1, true},
+		"members answer, no lead": {statusScenario{stale: late, silentCount: 1, failure: "no leader"}, HealthOutage, -1, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			test.scenario.dataTolerance = 3
+			status := test.scenario.buildStatus()
+			require.Equal(t, test.expectedHealth, status.Health, "outages %q, problems %q", status.Outages, status.Problems)
+			require.Equal(t, test.expectedTolerance, status.MinFaultTolerance)
+			require.Equal(t, test.isToleranceKnown, status.IsFaultToleranceKnown)
+			require.Equal(t, test.expectedHealth == HealthHealthy, len(status.Problems) == 0)
+			require.EqualValues(t, 100, status.LogicalBytes)
+			require.Equal(t, test.scenario.stale != nil, status.StaleSeconds == 60)
+		})
+	}
+}
+
+func TestLastKnownUnreadableDataIsNoCurrentOutage(t *testing.T) {
+	status := statusScenario{stale: &clusterstate.StaleTablet{ID: 1}, dataTolerance: -1}.buildStatus()
+	require.Equal(t, HealthUnknown, status.Health)
+	require.Equal(t, -1, status.MinFaultTolerance)
+	require.False(t, status.IsFaultToleranceKnown)
+}
+
+func TestStatusWarnsOfTabletThatOneRackCanStop(t *testing.T) {
+	for racks, isExpected := range map[string]bool{"aaabbbcc": false, "aaaabcde": true, "aaaaabcd": true} {
+		delta := cluster.Delta{Config: &cluster.Config{Settings: metadata.NewDefaultSettings()}}
+		for index, rack := range racks {
+			info := cluster.NodeInfo{ID: topology.NodeID(index + 1), Rack: string(rack), Roles: []config.Role{config.RoleMetadata}}
+			delta.Nodes = append(delta.Nodes, cluster.Node{NodeInfo: info, State: cluster.NodeUp})
+		}
+		clusterMap, membership := new(cluster.Map).ApplyDelta(delta), replicaset.Membership{Tablet: 1}
+		for _, node := range clusterMap.Nodes {
+			membership.Members = append(membership.Members, tablet.Member{Peer: node.GetPeer(), IsVoter: true, IsCurrent: true})
+		}
+		warnings := newStatus(clusterMap, clusterstate.Report{Memberships: []replicaset.Membership{membership}}).Warnings
+		require.Equal(t, isExpected, strings.Contains(describe.JoinReasons(warnings), "the metadata of 1 tablet would not survive the loss of a rack"), racks)
+	}
+}
