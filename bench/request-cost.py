@@ -117,11 +117,10 @@ class Cluster:
         if "pack" in operations and size_kib <= MAX_STAGED_KIB:
             with self.measure_row("pack", size_kib, 2 * count):
                 self.run_admin("gc", "--wait")
-        # The row of a deletion includes its collection.
-        row = self.measure_row("delete", size_kib, 2 * count) if "delete" in operations else contextlib.nullcontext()
-        with row:
+        with self.measure_row("delete", size_kib, 2 * count) if "delete" in operations else contextlib.nullcontext():
             for deleted_set in (warm_up_set, data_set):
                 self.run_bench("delete", *deleted_set, "--deleted", "100%")
+        with self.measure_row("gc", size_kib, 2 * count) if "delete" in operations else contextlib.nullcontext():
             self.run_admin("gc", "--wait")
 
     def measure_latency(self):
@@ -130,8 +129,8 @@ class Cluster:
         report = self.run_bench("run", *data_set, "--json", "--mix", "get:80,put:14,delete:6", "--rate", LATENCY_RATE,
                                 "--duration", "8s")
         for measurement in json.loads(report)["measurements"]:
-            if measurement["size_class"] == "all":
-                print(f"{measurement['operation']:6} p50 {measurement['p50_ms']} ms, p99 {measurement['p99_ms']} ms")
+            print(f"{measurement['operation']:6} {measurement['size_class']:12} "
+                  f"p50 {measurement['p50_ms']} ms, p99 {measurement['p99_ms']} ms")
 
     def warm_up(self):
         """Opens the connections and the volumes of both kinds."""
