@@ -32,8 +32,8 @@ type sharedPin struct {
 	release func()
 }
 
-// joinPin replaces a pin whose renewals are failing, because a new reader could not rely on it.
-func (registry *pinRegistry) joinPin(content metadata.ContentID) *sharedPin {
+// addReader replaces a pin whose renewals are failing, because a new reader could not rely on it.
+func (registry *pinRegistry) addReader(content metadata.ContentID) *sharedPin {
 	registry.mutex.Lock()
 	defer registry.mutex.Unlock()
 	pin := registry.pins[content]
@@ -46,8 +46,8 @@ func (registry *pinRegistry) joinPin(content metadata.ContentID) *sharedPin {
 	return pin
 }
 
-// leavePin reports whether the caller was the last reader. A pin that has failed takes no further readers.
-func (registry *pinRegistry) leavePin(content metadata.ContentID, pin *sharedPin) (isLast bool) {
+// removeReader reports whether the caller was the last reader. A pin that has failed takes no further readers.
+func (registry *pinRegistry) removeReader(content metadata.ContentID, pin *sharedPin) (isLast bool) {
 	registry.mutex.Lock()
 	defer registry.mutex.Unlock()
 	pin.readerCount--
@@ -59,10 +59,10 @@ func (registry *pinRegistry) leavePin(content metadata.ContentID, pin *sharedPin
 
 // acquirePin keeps a content from being collected until unpin is called.
 func (registry *pinRegistry) acquirePin(ctx context.Context, id tablet.ID, address metadata.ContentAddress) (unpin func(), err error) {
-	pin := registry.joinPin(address.Content)
+	pin := registry.addReader(address.Content)
 	pin.creation.Do(func() { pin.err = registry.createPin(context.WithoutCancel(ctx), id, address, pin) })
 	unpin = func() {
-		if registry.leavePin(address.Content, pin) && pin.release != nil {
+		if registry.removeReader(address.Content, pin) && pin.release != nil {
 			pin.release()
 		}
 	}

@@ -18,8 +18,8 @@ import (
 type headerRules map[string][]string
 
 var (
-	// neutralHeaders have the same effect, if any, on every operation.
-	neutralHeaders = []string{
+	// unrestrictedHeaders have the same effect, if any, on every operation.
+	unrestrictedHeaders = []string{
 		"x-amz-date", "x-amz-content-sha256", "x-amz-user-agent", "x-amz-api-version", "x-amz-te", "x-amz-request-payer", exchange.ExpectedOwnerHeader,
 	}
 
@@ -62,7 +62,7 @@ var (
 
 // isRestrictedHeader reports whether ignoring the header could mislead a client about the result of its request.
 func isRestrictedHeader(name string) bool {
-	return strings.HasPrefix(name, exchange.AmzPrefix) && !slices.Contains(neutralHeaders, name) ||
+	return strings.HasPrefix(name, exchange.AmzPrefix) && !slices.Contains(unrestrictedHeaders, name) ||
 		strings.HasPrefix(name, "if-") || name == "content-range"
 }
 

@@ -25,8 +25,8 @@ var (
 		"marker", "continuation-token", "start-after", "key-marker", "version-id-marker", "upload-id-marker", "part-number-marker",
 	}
 
-	// inertRules has the headers that only other operations read, and the values that request what is always the case.
-	inertRules = mergeRules(aclRules, headerRules{
+	// ineffectiveHeaderRules has the headers that only other operations read, and the values that request what is always the case.
+	ineffectiveHeaderRules = mergeRules(aclRules, headerRules{
 		exchange.StorageClassHeader: exchange.StorageClasses, exchange.MetadataDirectiveHeader: nil, exchange.TaggingDirectiveHeader: nil, exchange.BypassHeader: nil,
 		"x-amz-checksum-mode": nil, "x-amz-sdk-checksum-algorithm": nil, "x-amz-bucket-object-lock-token": nil,
 		"x-amz-server-side-encryption-bucket-key-enabled": {"false"}, "x-amz-cf-id": nil, "x-amz-request-id": nil,
@@ -79,7 +79,7 @@ func (route *route) canIgnoreHeader(name, value string) bool {
 		return false
 	case value == "" && !isEmptyValueSignificant(name):
 		return true
-	case inertRules.allowsHeader(name, value):
+	case ineffectiveHeaderRules.allowsHeader(name, value):
 		return true
 	case route.isRead() && isConditionHeader(name):
 		// The full response is always a valid answer to a cache's revalidation.

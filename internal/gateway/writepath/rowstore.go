@@ -51,11 +51,11 @@ const (
 	// writeTimeout bounds the time in which the write of a chunk makes no progress.
 	writeTimeout = 30 * time.Second
 	// A node is too slow for a row once it has taken chunkTimeout plus chunkTimeoutFactor times as long as the
-	// slowest node that has answered. After promptAttempts the timeout doubles with each attempt, so that a row
+	// slowest node that has answered. After attemptsWithoutBackoff the timeout doubles with each attempt, so that a row
 	// on a cluster that is busy everywhere is not written again and again.
-	chunkTimeout       = 500 * time.Millisecond
-	chunkTimeoutFactor = 3
-	promptAttempts     = 3
+	chunkTimeout           = 500 * time.Millisecond
+	chunkTimeoutFactor     = 3
+	attemptsWithoutBackoff = 3
 	// minAvoidedDelay is the delay of a slow node from which it is worth opening a volume without it.
 	minAvoidedDelay = 200 * time.Millisecond
 	// Rows avoid slow nodes while those are at most one in maxAvoidedFraction of the nodes.
@@ -135,25 +135,25 @@ func (writer *rowWriter) reserveBlocks(ctx context.Context) (*volumemeta.Volume,
 	if len(delayed) > 0 {
 		failed = append(failed, listNodeIDs(writer.store.selectUpStorage(writer.store.cluster.RPC.Health.ListDelayedPeers(health.UnreachableTimeout)))...)
 	}
-	lateCount := len(slices.DeleteFunc(slices.Clone(delayed), func(id topology.NodeID) bool { return slices.Contains(failed, id) }))
+	slowCount := len(slices.DeleteFunc(slices.Clone(delayed), func(id topology.NodeID) bool { return slices.Contains(failed, id) }))
 	clusterMap := writer.store.cluster.GetMap()
-	writer.spareCount = countSpareNodes(clusterMap, failed, lateCount+clusterMap.Settings.Code.DataSlots)
+	writer.spareCount = countSpareNodes(clusterMap, failed, slowCount+clusterMap.Settings.Code.DataSlots)
 	// More delayed nodes than a rack's worth mean that the cluster is slow everywhere, and opening volumes around each
 	// set of them would only add to its load.
 	if len(delayed) > max(clusterMap.Settings.Code.ParitySlots, len(clusterMap.Nodes)/maxAvoidedFraction) {
 		delayed = nil
-	} else if lateCount > writer.spareCount {
+	} else if slowCount > writer.spareCount {
 		delayed = failed
 	}
-	volume, blocks, err := writer.reserveBlocksAround(ctx, unreachable, slices.Concat(writer.slowNodes, delayed))
+	volume, blocks, err := writer.reserveBlocksExcluding(ctx, unreachable, slices.Concat(writer.slowNodes, delayed))
 	if len(unreachable) > 0 && errors.Is(err, errkind.Unavailable) {
 		err = fmt.Errorf("%w; %s", err, describeUnreachable(unreachable))
 	}
 	return volume, blocks, err
 }
 
-// reserveBlocksAround avoids the nodes that are unreachable or have failed, and also the slow ones if enough others remain.
-func (writer *rowWriter) reserveBlocksAround(ctx context.Context, unreachable, slow []topology.NodeID) (*volumemeta.Volume, shard.Range, error) {
+// reserveBlocksExcluding avoids the nodes that are unreachable or have failed, and also the slow ones if enough others remain.
+func (writer *rowWriter) reserveBlocksExcluding(ctx context.Context, unreachable, slow []topology.NodeID) (*volumemeta.Volume, shard.Range, error) {
 	failed := slices.AppendSeq(slices.Clone(unreachable), maps.Keys(writer.failures))
 	if len(slow) > 0 {
 		if volume, blocks, err := writer.store.reservations.takeBlocks(ctx, writer.getReservationKey(), writer.ChunkBlocks, slices.Concat(failed, slow)); err == nil {
@@ -201,8 +201,8 @@ func (writer *rowWriter) writeChunks(ctx context.Context, volume *volumemeta.Vol
 	}
 	// Another volume can help only if few nodes are late, so the timer starts once the others have answered. Each further
 	// answer extends it. After a failure the attempt is lost in any case. Nodes without a spare get as long as any call.
-	delay := chunkTimeout << min(max(0, writer.slowAttemptCount+1-promptAttempts), 6)
-	maxLateCount := max(volume.Code.ParitySlots, len(writes)/2)
+	delay := chunkTimeout << min(max(0, writer.slowAttemptCount+1-attemptsWithoutBackoff), 6)
+	maxSlowCount := max(volume.Code.ParitySlots, len(writes)/2)
 	timer := time.AfterFunc(math.MaxInt64, cancel)
 	defer timer.Stop()
 	// The first call follows about half of the answers, so a few slow nodes do not count as congestion.
@@ -219,7 +219,7 @@ func (writer *rowWriter) writeChunks(ctx context.Context, volume *volumemeta.Vol
 	})()
 	for runningCount := len(writes) - 1; runningCount >= 0; runningCount-- {
 		result := <-results
-		if runningCount <= maxLateCount || result.err != nil {
+		if runningCount <= maxSlowCount || result.err != nil {
 			timeout := delay
 			if runningCount > writer.spareCount && firstErr == nil && result.err == nil {
 				timeout = max(delay, health.UnreachableTimeout)

@@ -67,9 +67,9 @@ func (r *Replica) isReceiving(id topology.NodeID) bool {
 	return isInSnapshot
 }
 
-// checkDelivery requires that a quorum satisfies isHeard. stepDownUnlessAllowed carries out its decision.
-func (r *Replica) checkDelivery(isHeard func(topology.NodeID) bool) {
-	if r.storage.Membership.HasQuorum(func(id topology.NodeID) bool { return isHeard(id) && r.isReceiving(id) }) {
+// checkDelivery requires that a quorum satisfies hasResponded. stepDownUnlessAllowed carries out its decision.
+func (r *Replica) checkDelivery(hasResponded func(topology.NodeID) bool) {
+	if r.storage.Membership.HasQuorum(func(id topology.NodeID) bool { return hasResponded(id) && r.isReceiving(id) }) {
 		return
 	}
 	r.options.Logger.Warn("stepping down, because a quorum answers heartbeats but receives no entries")

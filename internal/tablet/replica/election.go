@@ -40,7 +40,7 @@ func (r *Replica) tickElection() {
 	if r.leaderID != 0 && r.tick-r.leaderTick >= leaderLeaseTicks {
 		r.forgetLeader()
 	}
-	if isEager := r.tick < r.eagerTick && r.leaderID == 0 && r.role != raft.StateCandidate; isEager || r.tick >= r.campaignTick {
+	if isEager := r.tick < r.fastCampaignEndTick && r.leaderID == 0 && r.role != raft.StateCandidate; isEager || r.tick >= r.campaignTick {
 		r.startCampaign()
 	}
 }
@@ -51,14 +51,14 @@ func (r *Replica) tickLeader() {
 	r.node.Tick()
 	r.raftTickCount++
 	r.observeNode()
-	isHeard := func(id topology.NodeID) bool {
+	hasResponded := func(id topology.NodeID) bool {
 		return id == r.options.Self.ID || r.tick-max(r.leaderState.responseTicks[id], r.leaderTick) < checkQuorumTicks
 	}
 	if r.leaderState == nil || r.role != raft.StateLeader {
 		return
 	}
-	if r.storage.Membership.HasQuorum(isHeard) {
-		r.checkDelivery(isHeard)
+	if r.storage.Membership.HasQuorum(hasResponded) {
+		r.checkDelivery(hasResponded)
 		return
 	}
 	// The first check marks every follower as inactive, so the second fails.
@@ -109,8 +109,8 @@ func getCandidateLog(request *raftpb.Message) EntryID {
 	return EntryID{Term: request.GetLogTerm(), Index: request.GetIndex()}
 }
 
-// isOutrankedBy orders candidates by the best log, and then by the lowest ID.
-func (r *Replica) isOutrankedBy(request *raftpb.Message) bool {
+// hasLowerPriorityThan orders candidates by the best log, and then by the lowest ID.
+func (r *Replica) hasLowerPriorityThan(request *raftpb.Message) bool {
 	own, rival := r.storage.getLastID(), getCandidateLog(request)
 	return own.isBefore(rival) || own == rival && request.GetFrom() < uint64(r.options.Self.ID)
 }
@@ -123,7 +123,7 @@ func (r *Replica) deferCampaign(request *raftpb.Message) {
 	}
 	r.preVotedTerm = request.GetTerm()
 	r.campaignTick = max(r.campaignTick, r.tick+quickCampaignTicks)
-	if r.role == raft.StatePreCandidate && r.isOutrankedBy(request) {
+	if r.role == raft.StatePreCandidate && r.hasLowerPriorityThan(request) {
 		r.isPreVoteCanceled = true
 		r.shortenElectionTimer(quickCampaignTicks)
 	}
@@ -148,12 +148,12 @@ func (r *Replica) notePreVoteRequest(request *raftpb.Message) {
 	}
 }
 
-// noteRival resolves a split vote: only the candidate with the best log, and then the lowest ID, retries early.
-func (r *Replica) noteRival(request *raftpb.Message) {
-	if r.isOutrankedBy(request) {
-		r.outrankedTerm = r.term
+// noteCompetingCandidate resolves a split vote: only the candidate with the best log, and then the lowest ID, retries early.
+func (r *Replica) noteCompetingCandidate(request *raftpb.Message) {
+	if r.hasLowerPriorityThan(request) {
+		r.preemptedTerm = r.term
 		r.resetElectionTimer()
-	} else if r.outrankedTerm != r.term {
+	} else if r.preemptedTerm != r.term {
 		r.shortenElectionTimer(quickCampaignTicks)
 	}
 }
@@ -197,7 +197,7 @@ func (r *Replica) receiveRaft(message *raftpb.Message) {
 	case kind == raftpb.MsgPreVoteResp && r.isPreVoteCanceled && !message.GetReject():
 		return
 	case kind == raftpb.MsgVote && message.GetTerm() == r.term && r.role == raft.StateCandidate:
-		r.noteRival(message)
+		r.noteCompetingCandidate(message)
 	case kind == raftpb.MsgTimeoutNow:
 		r.timeoutNow = message
 		return

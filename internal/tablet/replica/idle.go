@@ -56,9 +56,9 @@ func (r *Replica) ignoresWake(message Message) bool {
 	return message.IsIdle && message.Raft != nil && message.Raft.Body.GetTerm() == r.unansweredWakeTerm
 }
 
-func (r *Replica) noteActivity() { r.stayActive(alertTicks) }
+func (r *Replica) noteActivity() { r.extendActivePeriod(alertTicks) }
 
-func (r *Replica) stayActive(tickCount uint64) {
+func (r *Replica) extendActivePeriod(tickCount uint64) {
 	r.isIdle, r.activeUntilTick = false, max(r.activeUntilTick, r.tick+tickCount)
 }
 
@@ -75,12 +75,12 @@ func (r *Replica) noteMessage(from topology.NodeID, message Message) {
 	case isToLeader && body.GetType() == raftpb.MsgHeartbeatResp:
 	case isToLeader && body.GetType() == raftpb.MsgAppResp && !body.GetReject():
 		if body.GetIndex() != r.storage.Applied {
-			r.stayActive(writeActiveTicks)
+			r.extendActivePeriod(writeActiveTicks)
 		}
 	case from == r.leaderID && message.IsFromLeader():
 		// Appends have their own link, so an empty one can arrive after the heartbeat that has announced idleness.
 		if body.GetType() != raftpb.MsgApp || len(body.GetEntries()) > 0 {
-			r.stayActive(writeActiveTicks)
+			r.extendActivePeriod(writeActiveTicks)
 			r.unansweredWakeTerm = 0
 		}
 	default:

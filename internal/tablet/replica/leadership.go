@@ -57,7 +57,7 @@ func (r *Replica) HasLeadership() bool { return r.leaderState != nil && r.leader
 // applied. It requires a started leadership, and lapses with it. The caller must not modify command.
 func (r *Replica) Propose(command *kv.Command, complete func(kv.Result)) {
 	if r.leaderState != nil {
-		r.stayActive(writeActiveTicks)
+		r.extendActivePeriod(writeActiveTicks)
 		r.leaderState.queuedProposals = append(r.leaderState.queuedProposals, proposal{command: command, complete: complete})
 	}
 }

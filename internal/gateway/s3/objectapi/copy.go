@@ -127,7 +127,7 @@ func parseObjectCopy(backend Backend, request *exchange.Request) (operation obje
 	}
 	changesEncryption := operation.encryption.Mode != datakey.Unencrypted || request.SourceEncryption.IsExplicit()
 	changesAttributes := operation.replacesMetadata || request.Header.Get(exchange.StorageClassHeader) != ""
-	if operation.isOntoItself() && !changesAttributes && !changesEncryption && operation.checksumAlgorithm == "" {
+	if operation.isSelfCopy() && !changesAttributes && !changesEncryption && operation.checksumAlgorithm == "" {
 		return operation, apierror.InvalidRequest.Errorf(
 			"a copy of an object onto itself must change its metadata, checksum, encryption or storage class")
 	}
@@ -138,8 +138,8 @@ func (request objectCopy) hasSameKey() bool {
 	return request.source.Bucket == request.target.Bucket && request.source.Key == request.target.Key
 }
 
-// isOntoItself reports whether the request selects the current version of the target as its source.
-func (request objectCopy) isOntoItself() bool {
+// isSelfCopy reports whether the request selects the current version of the target as its source.
+func (request objectCopy) isSelfCopy() bool {
 	return request.hasSameKey() && request.source.VersionID == ""
 }
 

@@ -74,8 +74,8 @@ func setLockHeaders(response *exchange.Response, attributes metadata.Attributes)
 	}
 }
 
-// explainMissingLock returns the error for a version without the retention or legal hold that a client asks for.
-func explainMissingLock(backend Backend, request *exchange.Request, name string) error {
+// newMissingLockError returns the error for a version without the retention or legal hold that a client asks for.
+func newMissingLockError(backend Backend, request *exchange.Request, name string) error {
 	configuration, err := backend.GetConfiguration(request.Context, request.Bucket)
 	return cmp.Or(err, configuration.ObjectLock.RequireEnabled(), apierror.NoSuchObjectLockConfiguration.Errorf("the version has no %s", name))
 }
@@ -88,7 +88,7 @@ func (handler Handler) GetObjectRetention(request *exchange.Request, response *e
 	}
 	retention := version.Attributes.Retention
 	if retention.Mode == "" {
-		return explainMissingLock(handler.backend, request, "retention")
+		return newMissingLockError(handler.backend, request, "retention")
 	}
 	return response.WriteResult("Retention", retentionDocument{Mode: retention.Mode, RetainUntilDate: retention.RetainUntil.UTC().Format(retentionTimeFormat)})
 }
@@ -121,7 +121,7 @@ func (handler Handler) GetObjectLegalHold(request *exchange.Request, response *e
 		return err
 	}
 	if version.Attributes.LegalHold == "" {
-		return explainMissingLock(handler.backend, request, "legal hold")
+		return newMissingLockError(handler.backend, request, "legal hold")
 	}
 	return response.WriteResult("LegalHold", legalHoldDocument{Status: version.Attributes.LegalHold})
 }
