@@ -92,7 +92,9 @@ func IsBucketError(err error) bool {
 
 // WithBucket runs operation on the cached record of a bucket, and again if a tablet finds that record stale.
 // An attempt that has lost to a transfer, a new deletion or a change of the configuration does not count.
-func WithBucket[Result any](ctx context.Context, cache *Cache, name string, operation func(bucketmeta.Bucket) (Result, error)) (result Result, err error) {
+func WithBucket[Result any](
+	ctx context.Context, cache *Cache, name string, operation func(bucketmeta.Bucket) (Result, error),
+) (result Result, err error) {
 	bucket, err := cache.GetBucket(ctx, name)
 	var movedAt time.Time
 	for attempt := 0; err == nil; attempt++ {
@@ -122,7 +124,8 @@ func WithBucket[Result any](ctx context.Context, cache *Cache, name string, oper
 		if bucket, err = cache.FetchBucket(ctx, name); err == nil && isFrozen {
 			err = cache.FinishChange(ctx, bucket)
 		}
-		if bucket.ID != previous.ID || bucket.DeletionEpoch != previous.DeletionEpoch || bucket.ConfigurationEpoch != previous.ConfigurationEpoch {
+		if bucket.ID != previous.ID || bucket.DeletionEpoch != previous.DeletionEpoch ||
+			bucket.ConfigurationEpoch != previous.ConfigurationEpoch {
 			attempt = 0
 		}
 	}

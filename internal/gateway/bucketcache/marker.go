@@ -15,8 +15,16 @@ func (cache *Cache) UpdateMarkers(ctx context.Context, bucket bucketmeta.Bucket,
 }
 
 // AdvanceDeletion records step at the root, and returns the new record.
-func (cache *Cache) AdvanceDeletion(ctx context.Context, bucket bucketmeta.Bucket, step bucketmeta.DeletionStep) (bucketmeta.Bucket, error) {
-	return tabletcall.Invoke(ctx, cache.cluster, bucketmeta.AdvanceDeletion, metadata.RootTablet, bucketmeta.DeletionRequest{Bucket: bucket, Step: step})
+func (cache *Cache) AdvanceDeletion(
+	ctx context.Context, bucket bucketmeta.Bucket, step bucketmeta.DeletionStep,
+) (bucketmeta.Bucket, error) {
+	return tabletcall.Invoke(
+		ctx,
+		cache.cluster,
+		bucketmeta.AdvanceDeletion,
+		metadata.RootTablet,
+		bucketmeta.DeletionRequest{Bucket: bucket, Step: step},
+	)
 }
 
 // CancelDeletion reopens the markers only after the root has made the deletion unable to finish.

@@ -21,7 +21,9 @@ type DeleteMarkerError struct {
 func (e DeleteMarkerError) Unwrap() error { return e.error }
 
 // HeadObject returns a version of a key, or the current version if versionID is empty.
-func (store *Store) HeadObject(ctx context.Context, bucketName, key string, versionID metadata.VersionID) (metadata.Object, error) {
+func (store *Store) HeadObject(
+	ctx context.Context, bucketName, key string, versionID metadata.VersionID,
+) (metadata.Object, error) {
 	version, _, err := store.HeadObjectParts(ctx, bucketName, key, versionID, metadata.PartSelection{})
 	return version, err
 }
@@ -30,32 +32,58 @@ func (store *Store) HeadObject(ctx context.Context, bucketName, key string, vers
 func (store *Store) HeadObjectParts(
 	ctx context.Context, bucketName, key string, versionID metadata.VersionID, selection metadata.PartSelection,
 ) (metadata.Object, []metadata.Part, error) {
-	response, err := bucketcache.WithBucket(ctx, store.buckets, bucketName, func(bucket bucketmeta.Bucket) (metadata.GetResponse, error) {
-		request := metadata.GetRequest{ObjectAddress: metadata.ObjectAddress{Bucket: bucket.ID, Key: key}, VersionID: versionID, Parts: selection}
-		return store.lookUpObject(ctx, bucket, request)
-	})
+	response, err := bucketcache.WithBucket(
+		ctx,
+		store.buckets,
+		bucketName,
+		func(bucket bucketmeta.Bucket) (metadata.GetResponse, error) {
+			request := metadata.GetRequest{
+				ObjectAddress: metadata.ObjectAddress{Bucket: bucket.ID, Key: key},
+				VersionID:     versionID,
+				Parts:         selection,
+			}
+			return store.lookUpObject(ctx, bucket, request)
+		},
+	)
 	return response.Object, response.Parts, err
 }
 
-func (store *Store) lookUpObject(ctx context.Context, bucket bucketmeta.Bucket, request metadata.GetRequest) (metadata.GetResponse, error) {
+func (store *Store) lookUpObject(
+	ctx context.Context, bucket bucketmeta.Bucket, request metadata.GetRequest,
+) (metadata.GetResponse, error) {
 	response, err := store.lookUpContent(ctx, bucket.SelectTablet(request.Key), request)
 	if err != nil {
-		err = store.buckets.ResolveClosedMarker(ctx, bucket, tabletcall.ClassifyError(err), metadata.NewMissingError(request.Key, request.VersionID))
+		err = store.buckets.ResolveClosedMarker(
+			ctx,
+			bucket,
+			tabletcall.ClassifyError(err),
+			metadata.NewMissingError(request.Key, request.VersionID),
+		)
 	} else if response.Object.IsDeleteMarker {
 		err = DeleteMarkerError{metadata.NewMarkerError(request.Key, request.VersionID), response.Object}
 	}
 	return response, err
 }
 
-// ChangeAttribute changes the tags, retention or legal hold of a version, and returns its ID unless the bucket is unversioned.
+// ChangeAttribute changes the tags, retention or legal hold of a version, and returns its ID unless the bucket is
+// unversioned.
 func (store *Store) ChangeAttribute(
 	ctx context.Context, bucketName, key string, versionID metadata.VersionID, change metadata.AttributeChange,
 ) (metadata.VersionID, error) {
-	return bucketcache.WithBucket(ctx, store.buckets, bucketName, func(bucket bucketmeta.Bucket) (metadata.VersionID, error) {
-		request := metadata.AttributeRequest{ObjectAddress: metadata.ObjectAddress{Bucket: bucket.ID, Key: key}, VersionID: versionID, AttributeChange: change}
-		changedID, err := tabletcall.Invoke(ctx, store.cluster, metadata.ChangeAttribute, bucket.SelectTablet(key), request)
-		return changedID, store.buckets.ResolveClosedMarker(ctx, bucket, err, metadata.NewMissingError(key, versionID))
-	})
+	return bucketcache.WithBucket(
+		ctx,
+		store.buckets,
+		bucketName,
+		func(bucket bucketmeta.Bucket) (metadata.VersionID, error) {
+			request := metadata.AttributeRequest{
+				ObjectAddress:   metadata.ObjectAddress{Bucket: bucket.ID, Key: key},
+				VersionID:       versionID,
+				AttributeChange: change,
+			}
+			changedID, err := tabletcall.Invoke(ctx, store.cluster, metadata.ChangeAttribute, bucket.SelectTablet(key), request)
+			return changedID, store.buckets.ResolveClosedMarker(ctx, bucket, err, metadata.NewMissingError(key, versionID))
+		},
+	)
 }
 
 // DeleteResult is the outcome of one target of DeleteObjects.
@@ -66,7 +94,9 @@ type DeleteResult struct {
 }
 
 // DeleteObjects deletes targets in their order within each tablet, and returns the result of each.
-func (store *Store) DeleteObjects(ctx context.Context, bucketName string, targets []metadata.DeleteTarget) ([]DeleteResult, error) {
+func (store *Store) DeleteObjects(
+	ctx context.Context, bucketName string, targets []metadata.DeleteTarget,
+) ([]DeleteResult, error) {
 	// A retry must not delete a key again, because it may have been written in between.
 	isFinished, results := make([]bool, len(targets)), make([]DeleteResult, len(targets))
 	return bucketcache.WithBucket(ctx, store.buckets, bucketName, func(bucket bucketmeta.Bucket) ([]DeleteResult, error) {
@@ -92,7 +122,8 @@ func (store *Store) DeleteObjects(ctx context.Context, bucketName string, target
 					return err
 				}
 				for position, index := range indexes {
-					if isFinished[index], results[index].Err = true, err; err == nil {
+					isFinished[index], results[index].Err = true, err
+					if err == nil {
 						results[index] = DeleteResult{outcomes[position].Marker, outcomes[position].Error.DecodeError()}
 					}
 				}
@@ -102,7 +133,9 @@ func (store *Store) DeleteObjects(ctx context.Context, bucketName string, target
 	})
 }
 
-func (store *Store) deleteBatch(ctx context.Context, bucket bucketmeta.Bucket, id tablet.ID, request metadata.DeleteRequest) ([]metadata.DeleteOutcome, error) {
+func (store *Store) deleteBatch(
+	ctx context.Context, bucket bucketmeta.Bucket, id tablet.ID, request metadata.DeleteRequest,
+) ([]metadata.DeleteOutcome, error) {
 	response, err := tabletcall.Invoke(ctx, store.cluster, metadata.DeleteObjects, id, request)
 	if err == nil && response.IsClosed {
 		err = store.buckets.ConfirmBucket(ctx, bucket)

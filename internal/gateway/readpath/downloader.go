@@ -43,7 +43,9 @@ type Downloader struct {
 }
 
 // NewDownloader returns a downloader whose windows take at most memoryBytes.
-func NewDownloader(client *mapclient.Client, storageClient *shardclient.Client, transfers *budget.TransferGate, memoryBytes int64) *Downloader {
+func NewDownloader(
+	client *mapclient.Client, storageClient *shardclient.Client, transfers *budget.TransferGate, memoryBytes int64,
+) *Downloader {
 	volumes, _ := lru.New[shard.VolumeID, *volumemeta.VersionedVolume](volumeCacheSize)
 	return &Downloader{
 		cluster: client, storage: storageClient, transfers: transfers, memory: newReadBudget(memoryBytes),
@@ -67,7 +69,9 @@ type ContentRange struct {
 
 // OpenStream has read the first bytes when it returns. A failure may mean that the version has been freed since its
 // lookup. isPinnedFirst rules that out: a failure other than errkind.Conflict is then final.
-func (downloads *Downloader) OpenStream(ctx context.Context, selected ContentRange, isPinnedFirst bool) (*Stream, error) {
+func (downloads *Downloader) OpenStream(
+	ctx context.Context, selected ContentRange, isPinnedFirst bool,
+) (*Stream, error) {
 	object, pieces := selected.Object, selected.Pieces
 	if len(pieces) > 0 && (selected.Offset < pieces[0].Offset || selected.Offset >= pieces[0].GetEnd()) {
 		// The caller has chosen other bytes than the lookup has located.
@@ -96,6 +100,12 @@ func (downloads *Downloader) reportDamage(ctx context.Context, id tablet.ID, ext
 		defer downloads.reportedShards.Delete(corrupt)
 		ctx, cancel := tabletcall.NewCleanupContext(ctx)
 		defer cancel()
-		_, _ = tabletcall.Invoke(ctx, downloads.cluster, volumeapi.ReportDamage, id, volumeapi.DamageReport{Extent: extent, ShardNumber: corrupt.Number})
+		_, _ = tabletcall.Invoke(
+			ctx,
+			downloads.cluster,
+			volumeapi.ReportDamage,
+			id,
+			volumeapi.DamageReport{Extent: extent, ShardNumber: corrupt.Number},
+		)
 	}()
 }

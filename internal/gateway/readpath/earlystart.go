@@ -12,7 +12,8 @@ import (
 const (
 	// A window of up to minEarlyStartBytes arrives about as soon as its first chunk and a pin would.
 	minEarlyStartBytes = 4 << 20
-	// earlyStartDelay spares a download its pin, which costs two commits, where the link delivers the whole window that soon.
+	// earlyStartDelay spares a download its pin, which costs two commits, where the link delivers the whole window that
+	// soon.
 	earlyStartDelay = 20 * time.Millisecond
 )
 
@@ -23,7 +24,8 @@ type windowTail struct {
 	err  error
 }
 
-// mayStartEarly is false on a gateway that is busy with downloads. Every window is slow there, and their pins would add a fifth to its work.
+// mayStartEarly is false on a gateway that is busy with downloads. Every window is slow there, and their pins would add
+// a fifth to its work.
 func (stream *Stream) mayStartEarly(next *window) bool {
 	memory := stream.shared.memory.full
 	return next.grant.Pool == memory && next.grant.ByteCount > minEarlyStartBytes && memory.IsHalfFree()
@@ -44,8 +46,9 @@ func (loaded *window) splitFirstChunk(dataSlots int) {
 	}
 }
 
-// startEarly reads a full window that ends the range. It returns once it has the first chunk, and either the others or a pin:
-// only a content that cannot be freed may be sent before all of it has arrived. The first chunk goes ahead, so that it has the link to itself.
+// startEarly reads a full window that ends the range. It returns once it has the first chunk, and either the others or
+// a pin: only a content that cannot be freed may be sent before all of it has arrived. The first chunk goes ahead, so
+// that it has the link to itself.
 func (stream *Stream) startEarly(next *window) error {
 	stream.current = next
 	next.splitFirstChunk(stream.shared.cluster.GetMap().Settings.Code.DataSlots)

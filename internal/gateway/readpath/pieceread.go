@@ -31,8 +31,8 @@ func (stream *Stream) readConcurrently(reads []*pieceRead) error {
 	return group.Wait()
 }
 
-// readPiece looks its piece up again after a failure. It tries again if the extent has been moved, whose old copy may be
-// gone, or if the volume's record has changed, whose earlier shards may have been retired.
+// readPiece looks its piece up again after a failure. It tries again if the extent has been moved, whose old copy may
+// be gone, or if the volume's record has changed, whose earlier shards may have been retired.
 func (stream *Stream) readPiece(ctx context.Context, read *pieceRead) error {
 	for attempt := 1; ; attempt++ {
 		volume, readErr := stream.shared.volumes.getVolumeOfPiece(ctx, stream.tabletID, read.Piece)
@@ -62,16 +62,21 @@ func (stream *Stream) readPiece(ctx context.Context, read *pieceRead) error {
 	}
 }
 
-func (stream *Stream) readExtent(ctx context.Context, read *pieceRead, volume *volumemeta.VersionedVolume) (shardclient.ExtentData, error) {
+func (stream *Stream) readExtent(
+	ctx context.Context, read *pieceRead, volume *volumemeta.VersionedVolume,
+) (shardclient.ExtentData, error) {
 	extent := read.Extent
 	return stream.shared.storage.ReadExtent(qos.WithClass(ctx, qos.ClassClient), shardclient.ExtentRequest{
-		Extent: extent, Start: read.start, End: read.end, DataSlots: volume.Code.DataSlots, Sources: stream.shared.cluster.GetMap().LocateSources(&volume.Volume),
+		Extent: extent, Start: read.start, End: read.end, DataSlots: volume.Code.DataSlots,
+		Sources:       stream.shared.cluster.GetMap().LocateSources(&volume.Volume),
 		ReportCorrupt: func(corrupt shard.ID) { stream.shared.reportDamage(ctx, stream.tabletID, extent, corrupt) },
 	})
 }
 
 // lookUpPiece returns the current piece with the same object bytes as earlier, unless those have been freed.
-func (stream *Stream) lookUpPiece(ctx context.Context, earlier metadata.Piece) (fresh metadata.Piece, exists bool, err error) {
+func (stream *Stream) lookUpPiece(
+	ctx context.Context, earlier metadata.Piece,
+) (fresh metadata.Piece, exists bool, err error) {
 	request := metadata.PieceRequest{
 		Content: stream.address.Content, IsMultipart: stream.isMultipart, IsEncrypted: stream.dataKey != nil,
 		Start: earlier.Offset, End: earlier.GetEnd(),

@@ -58,7 +58,9 @@ func (registry *pinRegistry) removeReader(content metadata.ContentID, pin *share
 }
 
 // acquirePin keeps a content from being collected until unpin is called.
-func (registry *pinRegistry) acquirePin(ctx context.Context, id tablet.ID, address metadata.ContentAddress) (unpin func(), err error) {
+func (registry *pinRegistry) acquirePin(
+	ctx context.Context, id tablet.ID, address metadata.ContentAddress,
+) (unpin func(), err error) {
 	pin := registry.addReader(address.Content)
 	pin.creation.Do(func() { pin.err = registry.createPin(context.WithoutCancel(ctx), id, address, pin) })
 	unpin = func() {
@@ -74,7 +76,9 @@ func (registry *pinRegistry) acquirePin(ctx context.Context, id tablet.ID, addre
 }
 
 // createPin takes a context that does not end: a pin that is cancelled in flight could outlast its release.
-func (registry *pinRegistry) createPin(ctx context.Context, id tablet.ID, address metadata.ContentAddress, pin *sharedPin) error {
+func (registry *pinRegistry) createPin(
+	ctx context.Context, id tablet.ID, address metadata.ContentAddress, pin *sharedPin,
+) error {
 	request := metadata.PinRequest{ContentAddress: address, Pin: rand.Uint64()}
 	updatePin := func(ctx context.Context) error {
 		ctx, cancel := tabletcall.NewCleanupContext(ctx)

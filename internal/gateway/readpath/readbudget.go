@@ -41,7 +41,9 @@ var errNoFullWindow = errors.New("no memory is free for a full window")
 
 // acquireWindow grants the next window of a read that has remainingBytes left. A revocable window has at
 // most maxRevocableBytes. A read that needs several windows starts with a small one, for an early first byte.
-func (memory *readBudget) acquireWindow(ctx context.Context, remainingBytes, maxRevocableBytes int64, purpose windowPurpose) (budget.Grant, error) {
+func (memory *readBudget) acquireWindow(
+	ctx context.Context, remainingBytes, maxRevocableBytes int64, purpose windowPurpose,
+) (budget.Grant, error) {
 	if purpose != firstWindow || remainingBytes <= maxWindowBytes {
 		if grant, isGranted := memory.full.TryAcquireBytes(min(remainingBytes, maxWindowBytes)); isGranted {
 			return grant, nil

@@ -22,7 +22,8 @@ const windowRevocationDelay = 250 * time.Millisecond
 func (stream *Stream) WriteTo(writer io.Writer) (total int64, err error) {
 	for stream.current != nil && err == nil {
 		sending, send := stream.current, stream.sendRevocableWindow
-		if stream.current = nil; sending.grant.Pool == stream.shared.memory.full {
+		stream.current = nil
+		if sending.grant.Pool == stream.shared.memory.full {
 			send = stream.sendFullWindow
 		}
 		var byteCount int64
@@ -63,11 +64,15 @@ func (stream *Stream) sendRevocableWindow(writer io.Writer, sending *window) (in
 	// The anonymous struct hides any ReadFrom method, which would bypass staging.
 	byteCount, err := io.CopyBuffer(struct{ io.Writer }{writer}, revocable, staging)
 	stopRevocation()
-	if revocable.releaseWindow(); err != nil {
+	revocable.releaseWindow()
+	if err != nil {
 		return byteCount, err
 	}
 	if sentEnd := sending.start + byteCount; sentEnd < stream.unread.Start {
-		stream.unread.Start, stream.pieces, stream.maxRevocableBytes = sentEnd, sending.pieces, max(byteCount, sendBufferBytes)
+		stream.unread.Start, stream.pieces, stream.maxRevocableBytes = sentEnd, sending.pieces, max(
+			byteCount,
+			sendBufferBytes,
+		)
 		for stream.pieces[0].GetEnd() <= sentEnd {
 			stream.pieces = stream.pieces[1:]
 		}

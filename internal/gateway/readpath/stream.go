@@ -74,7 +74,13 @@ func (stream *Stream) planWindow(purpose windowPurpose) (_ *window, err error) {
 	}
 	isStale := stream.hasStalePieces.Swap(false)
 	if len(stream.pieces) == 0 || isStale {
-		if stream.pieces, err = tabletcall.Invoke(stream.ctx, stream.shared.cluster, metadata.ListPieces, stream.tabletID, *unread); err != nil {
+		if stream.pieces, err = tabletcall.Invoke(
+			stream.ctx,
+			stream.shared.cluster,
+			metadata.ListPieces,
+			stream.tabletID,
+			*unread,
+		); err != nil {
 			return nil, err
 		}
 	}
@@ -82,18 +88,25 @@ func (stream *Stream) planWindow(purpose windowPurpose) (_ *window, err error) {
 		return nil, err
 	}
 	next := &window{start: unread.Start, pieces: stream.pieces}
-	if next.grant, err = stream.shared.memory.acquireWindow(stream.ctx, unread.End-unread.Start, stream.maxRevocableBytes, purpose); err != nil {
+	if next.grant, err = stream.shared.memory.acquireWindow(
+		stream.ctx,
+		unread.End-unread.Start,
+		stream.maxRevocableBytes,
+		purpose,
+	); err != nil {
 		return nil, err
 	}
 	for windowEnd := unread.Start + next.grant.ByteCount; len(stream.pieces) > 0; {
 		piece := stream.pieces[0]
 		end := min(piece.GetEnd(), windowEnd)
 		// Only the first piece of a window is cut, so that rows are read whole where memory allows.
-		if piece.Offset > unread.Start || end <= unread.Start || len(next.reads) > 0 && end < min(piece.GetEnd(), unread.End) {
+		if piece.Offset > unread.Start || end <= unread.Start ||
+			len(next.reads) > 0 && end < min(piece.GetEnd(), unread.End) {
 			break
 		}
 		next.reads = append(next.reads, &pieceRead{Piece: piece, start: unread.Start - piece.Offset, end: end - piece.Offset})
-		if unread.Start = end; end == piece.GetEnd() {
+		unread.Start = end
+		if end == piece.GetEnd() {
 			stream.pieces = stream.pieces[1:]
 		}
 	}

@@ -21,7 +21,9 @@ type volumeCache struct {
 }
 
 // getVolumeOfPiece returns a record that is at least as new as the piece.
-func (cache *volumeCache) getVolumeOfPiece(ctx context.Context, tabletID tablet.ID, piece metadata.Piece) (*volumemeta.VersionedVolume, error) {
+func (cache *volumeCache) getVolumeOfPiece(
+	ctx context.Context, tabletID tablet.ID, piece metadata.Piece,
+) (*volumemeta.VersionedVolume, error) {
 	if cached, isCached := cache.records.Get(piece.Extent.Volume); isCached && cached.Version >= piece.VolumeVersion {
 		return cached, nil
 	}
@@ -40,10 +42,14 @@ func (cache *volumeCache) cacheVolume(ctx context.Context, volume *volumemeta.Ve
 	cache.records.Add(volume.ID, volume)
 }
 
-// cacheVolumesOfPieces takes the records that came with a page of pieces, so that reading them needs no further tablet call.
+// cacheVolumesOfPieces takes the records that came with a page of pieces, so that reading them needs no further tablet
+// call.
 func (cache *volumeCache) cacheVolumesOfPieces(ctx context.Context, pieces []metadata.Piece) error {
 	for _, piece := range pieces {
-		if cached, isCached := cache.records.Get(piece.Extent.Volume); len(piece.VolumeRecord) == 0 || isCached && cached.Version >= piece.VolumeVersion {
+		if cached, isCached := cache.records.Get(
+			piece.Extent.Volume,
+		); len(piece.VolumeRecord) == 0 ||
+			isCached && cached.Version >= piece.VolumeVersion {
 			continue
 		}
 		volume, err := piece.DecodeVolume()

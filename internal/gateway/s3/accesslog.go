@@ -15,7 +15,8 @@ import (
 const maxLoggedSize = exchange.MaxKeySize + 128
 
 var phaseFieldNames = [timing.PhaseCount]string{
-	timing.QueuePhase: "queue_us", timing.MetadataPhase: "metadata_us", timing.StoragePhase: "storage_us", timing.ClientPhase: "client_us",
+	timing.QueuePhase: "queue_us", timing.MetadataPhase: "metadata_us", timing.StoragePhase: "storage_us",
+	timing.ClientPhase: "client_us",
 }
 
 // logRequest writes the request's line. It omits the query and the headers, which can hold signatures.

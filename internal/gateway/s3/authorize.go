@@ -78,7 +78,8 @@ func (handler *handler) parseEncryptionHeaders(request *exchange.Request, route 
 	return err
 }
 
-// authorizeRequest checks the grants of the caller. The backend checks that the customer in the context owns the bucket.
+// authorizeRequest checks the grants of the caller. The backend checks that the customer in the context owns the
+// bucket.
 func (route *route) authorizeRequest(request *exchange.Request) error {
 	if route.rights == 0 {
 		return apierror.AccessDenied.Errorf("no right allows this operation")

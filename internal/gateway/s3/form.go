@@ -20,7 +20,11 @@ import (
 var formAuthorizationFields = []string{"x-amz-algorithm", "x-amz-credential", "x-amz-signature"}
 
 // formRoute applies to the headers that the fields of a POST upload stand for.
-var formRoute = route{scope: exchange.BucketScope, headers: mergeRules(payloadRules, attributeRules), rights: access.Write}
+var formRoute = route{
+	scope:   exchange.BucketScope,
+	headers: mergeRules(payloadRules, attributeRules),
+	rights:  access.Write,
+}
 
 // getFormBoundary returns "" unless the request is a POST upload, whose signature is in its body.
 func (call *call) getFormBoundary() string {
@@ -61,7 +65,8 @@ func convertFormFields(fields map[string]string) (http.Header, error) {
 	return header, nil
 }
 
-// authenticateForm reads the fields of a POST upload, and sets the state that a signed request gets from its URL and headers.
+// authenticateForm reads the fields of a POST upload, and sets the state that a signed request gets from its URL and
+// headers.
 func (call *call) authenticateForm(domain, boundary string) (*postform.Form, error) {
 	request := call.request
 	if scope, err := request.ParseAddress(domain); err != nil || scope != exchange.BucketScope {
@@ -89,7 +94,10 @@ func (call *call) authenticateForm(domain, boundary string) (*postform.Form, err
 		return nil, err
 	}
 	request.Key = form.Fields["key"]
-	if err := cmp.Or(exchange.ValidateKey(request.Key), form.CheckPolicy(request.Bucket, request.Caller.GetTime())); err != nil {
+	if err := cmp.Or(
+		exchange.ValidateKey(request.Key),
+		form.CheckPolicy(request.Bucket, request.Caller.GetTime()),
+	); err != nil {
 		return nil, err
 	}
 	if request.Header, err = convertFormFields(form.Fields); err != nil {

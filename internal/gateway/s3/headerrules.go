@@ -20,20 +20,26 @@ type headerRules map[string][]string
 var (
 	// unrestrictedHeaders have the same effect, if any, on every operation.
 	unrestrictedHeaders = []string{
-		"x-amz-date", "x-amz-content-sha256", "x-amz-user-agent", "x-amz-api-version", "x-amz-te", "x-amz-request-payer", exchange.ExpectedOwnerHeader,
+		"x-amz-date", "x-amz-content-sha256", "x-amz-user-agent", "x-amz-api-version", "x-amz-te",
+		"x-amz-request-payer", exchange.ExpectedOwnerHeader,
 	}
 
 	checksumRules     = newChecksumRules()
-	checksumTypeRules = headerRules{exchange.ChecksumAlgorithmHeader: checksum.Algorithms, exchange.ChecksumTypeHeader: {"COMPOSITE", "FULL_OBJECT"}}
-	payloadRules      = mergeRules(checksumRules, checksumTypeRules, headerRules{
+	checksumTypeRules = headerRules{
+		exchange.ChecksumAlgorithmHeader: checksum.Algorithms,
+		exchange.ChecksumTypeHeader:      {"COMPOSITE", "FULL_OBJECT"},
+	}
+	payloadRules = mergeRules(checksumRules, checksumTypeRules, headerRules{
 		"x-amz-decoded-content-length": nil, "x-amz-trailer": nil, "x-amz-sdk-checksum-algorithm": checksum.Algorithms,
 	})
 	aclRules    = headerRules{exchange.ACLHeader: {"private", "bucket-owner-full-control", "bucket-owner-read"}}
 	bucketRules = mergeRules(aclRules, headerRules{
-		exchange.BucketLockHeader: {"true", "false"}, exchange.OwnershipHeader: bucketapi.Ownerships, "x-amz-bucket-namespace": {"global"},
+		exchange.BucketLockHeader: {"true", "false"}, exchange.OwnershipHeader: bucketapi.Ownerships,
+		"x-amz-bucket-namespace": {"global"},
 	})
 	attributeRules = mergeRules(aclRules, encryptionRules, headerRules{
-		exchange.TaggingHeader: nil, exchange.LockModeHeader: nil, exchange.RetainUntilHeader: nil, exchange.LegalHoldHeader: nil, exchange.UserMetadataPrefix: nil, exchange.StorageClassHeader: nil,
+		exchange.TaggingHeader: nil, exchange.LockModeHeader: nil, exchange.RetainUntilHeader: nil,
+		exchange.LegalHoldHeader: nil, exchange.UserMetadataPrefix: nil, exchange.StorageClassHeader: nil,
 	})
 	writeConditionRules = headerRules{"if-match": nil, "if-none-match": nil}
 	completionRules     = mergeRules(encryptionRules, headerRules{exchange.ObjectSizeHeader: nil})
@@ -47,7 +53,8 @@ var (
 	})
 	copyPartRules   = mergeRules(copySourceRules, encryptionRules, headerRules{exchange.CopyRangeHeader: nil})
 	copyObjectRules = mergeRules(copySourceRules, attributeRules, writeConditionRules, headerRules{
-		exchange.MetadataDirectiveHeader: nil, exchange.TaggingDirectiveHeader: nil, exchange.ChecksumAlgorithmHeader: checksum.Algorithms,
+		exchange.MetadataDirectiveHeader: nil, exchange.TaggingDirectiveHeader: nil,
+		exchange.ChecksumAlgorithmHeader: checksum.Algorithms,
 		// No object has annotations, so both values have the same effect. The AWS CLI sends this header with each small copy.
 		"x-amz-object-annotation-directive": {"COPY", "EXCLUDE"},
 	})
@@ -75,7 +82,12 @@ func getRuleName(headerName string) string {
 
 func (rules headerRules) allowsHeader(name, value string) bool {
 	allowedValues, exists := rules[getRuleName(name)]
-	return exists && (allowedValues == nil || slices.ContainsFunc(allowedValues, func(allowed string) bool { return strings.EqualFold(allowed, value) }))
+	return exists && (allowedValues == nil || containsFold(allowedValues, value))
+}
+
+// containsFold is slices.Contains that ignores letter case.
+func containsFold(values []string, value string) bool {
+	return slices.ContainsFunc(values, func(candidate string) bool { return strings.EqualFold(candidate, value) })
 }
 
 func (rules headerRules) checkHeader(name, value string) error {
@@ -83,7 +95,8 @@ func (rules headerRules) checkHeader(name, value string) error {
 		return apierror.NotImplemented.Errorf("header %s is not implemented for this operation", name)
 	}
 	if !rules.allowsHeader(name, value) {
-		return apierror.NotImplemented.Errorf("value %q of header %s is not implemented; the implemented values are %q", value, name, rules[name])
+		return apierror.NotImplemented.Errorf(
+			"value %q of header %s is not implemented; the implemented values are %q", value, name, rules[name])
 	}
 	return nil
 }
@@ -97,7 +110,12 @@ func newChecksumRules() headerRules {
 }
 
 func newReadConditionRules(prefix string) headerRules {
-	return headerRules{prefix + "if-match": nil, prefix + "if-none-match": nil, prefix + "if-modified-since": nil, prefix + "if-unmodified-since": nil}
+	return headerRules{
+		prefix + "if-match":            nil,
+		prefix + "if-none-match":       nil,
+		prefix + "if-modified-since":   nil,
+		prefix + "if-unmodified-since": nil,
+	}
 }
 
 func mergeRules(sources ...headerRules) headerRules {

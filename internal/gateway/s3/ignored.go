@@ -22,16 +22,20 @@ var (
 		"requestPayment", "restore", "select", "session", "torrent")
 	// cursorParameters continue a listing. A client whose cursor is ignored would receive the first page forever.
 	cursorParameters = []string{
-		"marker", "continuation-token", "start-after", "key-marker", "version-id-marker", "upload-id-marker", "part-number-marker",
+		"marker", "continuation-token", "start-after", "key-marker", "version-id-marker", "upload-id-marker",
+		"part-number-marker",
 	}
 
-	// ineffectiveHeaderRules has the headers that only other operations read, and the values that request what is always the case.
+	// ineffectiveHeaderRules has the headers that only other operations read, and the values that request what is always
+	// the case.
 	ineffectiveHeaderRules = mergeRules(aclRules, headerRules{
-		exchange.StorageClassHeader: exchange.StorageClasses, exchange.MetadataDirectiveHeader: nil, exchange.TaggingDirectiveHeader: nil, exchange.BypassHeader: nil,
+		exchange.StorageClassHeader: exchange.StorageClasses, exchange.MetadataDirectiveHeader: nil,
+		exchange.TaggingDirectiveHeader: nil, exchange.BypassHeader: nil,
 		"x-amz-checksum-mode": nil, "x-amz-sdk-checksum-algorithm": nil, "x-amz-bucket-object-lock-token": nil,
 		"x-amz-server-side-encryption-bucket-key-enabled": {"false"}, "x-amz-cf-id": nil, "x-amz-request-id": nil,
 	})
-	// descriptionRules has the headers that some clients repeat in each request for an object. They apply only when it or its upload is created.
+	// descriptionRules has the headers that some clients repeat in each request for an object. They apply only when it or
+	// its upload is created.
 	descriptionRules = headerRules{exchange.UserMetadataPrefix: nil, exchange.TaggingHeader: nil}
 )
 
@@ -51,7 +55,7 @@ func (route *route) canIgnoreParameter(name, value string) bool {
 	switch {
 	case strings.HasPrefix(name, customParameterPrefix):
 		return true
-	case !route.isRead() || slices.ContainsFunc(selectorParameters, func(selector string) bool { return strings.EqualFold(selector, name) }):
+	case !route.isRead() || containsFold(selectorParameters, name):
 		return false
 	case slices.Contains(cursorParameters, name):
 		return value == ""
@@ -65,11 +69,12 @@ func isConditionHeader(name string) bool {
 	return strings.HasPrefix(name, "if-") || strings.HasPrefix(name, exchange.AmzPrefix+"if-")
 }
 
-// isEmptyValueSignificant reports whether an empty header differs from an absent one. Without an empty condition, copy source or
-// checksum, a write would succeed that the client meant to restrict.
+// isEmptyValueSignificant reports whether an empty header differs from an absent one. Without an empty condition, copy
+// source or checksum, a write would succeed that the client meant to restrict.
 func isEmptyValueSignificant(name string) bool {
 	_, isChecksum := checksumRules[name]
-	return isChecksum || isConditionHeader(name) || strings.HasPrefix(name, exchange.CopySourceHeader) || strings.HasPrefix(name, exchange.UserMetadataPrefix)
+	return isChecksum || isConditionHeader(name) || strings.HasPrefix(name, exchange.CopySourceHeader) ||
+		strings.HasPrefix(name, exchange.UserMetadataPrefix)
 }
 
 // canIgnoreHeader applies to a restricted header, whose name is in lower case.
@@ -85,7 +90,8 @@ func (route *route) canIgnoreHeader(name, value string) bool {
 		// The full response is always a valid answer to a cache's revalidation.
 		return name == "if-none-match" || name == "if-modified-since" || name == "if-range"
 	case route.isRead():
-		return !strings.HasPrefix(name, exchange.AmzPrefix+"server-side-encryption") && name != exchange.AmzPrefix+"security-token"
+		return !strings.HasPrefix(name, exchange.AmzPrefix+"server-side-encryption") &&
+			name != exchange.AmzPrefix+"security-token"
 	case route.method == http.MethodDelete:
 		return descriptionRules.allowsHeader(name, value) || payloadRules.allowsHeader(name, value)
 	}

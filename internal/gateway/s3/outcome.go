@@ -11,7 +11,8 @@ import (
 	"restripe/internal/gateway/s3/exchange"
 )
 
-// StatusClientDisconnected is recorded, and never sent, for a request that its client has abandoned. It is that of nginx.
+// StatusClientDisconnected is recorded, and never sent, for a request that its client has abandoned. It is that of
+// nginx.
 const StatusClientDisconnected = 499
 
 // Outcome describes a finished request.
@@ -35,12 +36,18 @@ func (call *call) reportOutcome(observe func(Outcome), startedAt time.Time) {
 	now := time.Now()
 	customer, bucket := call.getBilledBucket()
 	observe(Outcome{
-		Customer: customer, Bucket: bucket,
-		Method: request.HTTP.Method, Status: call.getRecordedStatus(), IsObjectRead: response.Summary.IsObjectRead,
-		IsAborted: response.Summary.ErrorCode == exchange.AbortedErrorCode && response.GetError() == nil && request.Context.Err() == nil,
-		Duration:  now.Sub(startedAt), TimeToFirstByte: cmp.Or(response.GetFirstWriteTime(), now).Sub(startedAt),
-		ReceivedBytes: request.Body.GetByteCount(), SentBytes: response.GetByteCount(),
-		PhaseDurations: call.trace.GetSummary().Durations,
+		Customer:     customer,
+		Bucket:       bucket,
+		Method:       request.HTTP.Method,
+		Status:       call.getRecordedStatus(),
+		IsObjectRead: response.Summary.IsObjectRead,
+		IsAborted: response.Summary.ErrorCode == exchange.AbortedErrorCode && response.GetError() == nil &&
+			request.Context.Err() == nil,
+		Duration:        now.Sub(startedAt),
+		TimeToFirstByte: cmp.Or(response.GetFirstWriteTime(), now).Sub(startedAt),
+		ReceivedBytes:   request.Body.GetByteCount(),
+		SentBytes:       response.GetByteCount(),
+		PhaseDurations:  call.trace.GetSummary().Durations,
 	})
 }
 

@@ -20,7 +20,10 @@ const (
 	stallCheckInterval = 100 * time.Millisecond
 )
 
-var errQueueTimeout = budget.ErrQueueFull.Errorf("the request has waited %s for this gateway: reduce the request rate", maxQueueTime)
+var errQueueTimeout = budget.ErrQueueFull.Errorf(
+	"the request has waited %s for this gateway: reduce the request rate",
+	maxQueueTime,
+)
 
 // waitInQueue is AdmitRequest that also ends after maxQueueTime, or if the client disconnects.
 func (call *call) waitInQueue(queue *budget.RequestQueue) (release func(), err error) {
@@ -36,8 +39,8 @@ func (call *call) waitInQueue(queue *budget.RequestQueue) (release func(), err e
 	return queue.AdmitRequest(ctx)
 }
 
-// releaseSlotIfStalled frees the slot of a request that is found waiting for its body, so that slow clients do not limit the
-// admission of others. A saturated gateway keeps the slot, because it must not admit requests faster.
+// releaseSlotIfStalled frees the slot of a request that is found waiting for its body, so that slow clients do not
+// limit the admission of others. A saturated gateway keeps the slot, because it must not admit requests faster.
 func (call *call) releaseSlotIfStalled(queue *budget.RequestQueue, release func()) (stop func()) {
 	request := call.request
 	if request.Body.GetError() != nil {
@@ -75,5 +78,6 @@ func (call *call) checkFieldCount() error {
 	}
 	// net/http keeps the request while it discards the body and closes the connection.
 	request.HTTP.Header, request.HTTP.Trailer = http.Header{}, nil
-	return apierror.RequestHeaderFieldsTooLarge.Errorf("the request has %d header fields and parameters, above the maximum of %d", fieldCount, maxRequestFieldCount)
+	return apierror.RequestHeaderFieldsTooLarge.Errorf(
+		"the request has %d header fields and parameters, above the maximum of %d", fieldCount, maxRequestFieldCount)
 }

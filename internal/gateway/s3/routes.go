@@ -26,13 +26,17 @@ type route struct {
 	rights access.Rights
 }
 
-func findRoute(routes []route, method string, scope exchange.Scope, query url.Values, header http.Header) (*route, error) {
+func findRoute(
+	routes []route, method string, scope exchange.Scope, query url.Values, header http.Header,
+) (*route, error) {
 	for index := range routes {
-		if route := &routes[index]; route.method == method && route.scope == scope && route.matchQuery(query) && route.matchCopySource(header) {
+		if route := &routes[index]; route.method == method && route.scope == scope && route.matchQuery(query) &&
+			route.matchCopySource(header) {
 			return route, nil
 		}
 	}
-	return nil, apierror.NotImplemented.Errorf("%s on %s with query parameters %q is not implemented", method, scope, slices.Sorted(maps.Keys(query)))
+	return nil, apierror.NotImplemented.Errorf(
+		"%s on %s with query parameters %q is not implemented", method, scope, slices.Sorted(maps.Keys(query)))
 }
 
 // isListing reports whether the route lists buckets, objects, versions or uploads.
@@ -59,7 +63,8 @@ func (route *route) matchCopySource(header http.Header) bool {
 
 func (route *route) checkHeaders(header http.Header) error {
 	for name, values := range header {
-		if name = strings.ToLower(name); !isRestrictedHeader(name) {
+		name = strings.ToLower(name)
+		if !isRestrictedHeader(name) {
 			continue
 		}
 		if err := route.headers.checkHeader(name, strings.Join(values, ",")); err != nil {

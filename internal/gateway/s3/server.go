@@ -70,7 +70,8 @@ type Options struct {
 	IsBackendSaturated func() bool
 }
 
-// NewServer returns an HTTP server for the S3 API. The caller supplies a listener from httpconn.NewListener, and any TLS configuration.
+// NewServer returns an HTTP server for the S3 API. The caller supplies a listener from httpconn.NewListener, and any
+// TLS configuration.
 func NewServer(backend Backend, options Options) *http.Server {
 	// S3 clients expect HTTP/1.1, and HTTP/2 would put their parallel transfers on one TCP connection.
 	var protocols http.Protocols

@@ -19,9 +19,12 @@ func (writer *rowWriter) checkOutage(slowNodes []topology.NodeID) error {
 	if time.Since(writer.startedAt) < outageTimeout {
 		return nil
 	}
-	unreachable := slices.DeleteFunc(writer.store.cluster.RPC.Health.ListPeers(health.Unreachable), func(node topology.NodeID) bool {
-		return !slices.Contains(slowNodes, node)
-	})
+	unreachable := slices.DeleteFunc(
+		writer.store.cluster.RPC.Health.ListPeers(health.Unreachable),
+		func(node topology.NodeID) bool {
+			return !slices.Contains(slowNodes, node)
+		},
+	)
 	if !exceedsTolerance(writer.store.cluster.GetMap(), unreachable) {
 		return nil
 	}
@@ -29,7 +32,9 @@ func (writer *rowWriter) checkOutage(slowNodes []topology.NodeID) error {
 }
 
 func exceedsTolerance(clusterMap *cluster.Map, nodes []topology.NodeID) bool {
-	isInOtherRack := func(node topology.NodeID) bool { return clusterMap.Nodes[node].Rack != clusterMap.Nodes[nodes[0]].Rack }
+	isInOtherRack := func(node topology.NodeID) bool {
+		return clusterMap.Nodes[node].Rack != clusterMap.Nodes[nodes[0]].Rack
+	}
 	return len(nodes) > clusterMap.Settings.Code.ParitySlots && slices.ContainsFunc(nodes, isInOtherRack)
 }
 

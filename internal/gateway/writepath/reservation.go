@@ -60,7 +60,9 @@ func newReservationPool(client *mapclient.Client) *reservationPool {
 
 // takeBlocks returns blockCount blocks that nobody has written or will write, in a volume that has no shard
 // on the avoided nodes.
-func (pool *reservationPool) takeBlocks(ctx context.Context, key reservationKey, blockCount int64, avoided []topology.NodeID) (*volumemeta.Volume, shard.Range, error) {
+func (pool *reservationPool) takeBlocks(
+	ctx context.Context, key reservationKey, blockCount int64, avoided []topology.NodeID,
+) (*volumemeta.Volume, shard.Range, error) {
 	if volume, blocks := pool.takeUnusedBlocks(key, blockCount, avoided, len(avoided) == 0); volume != nil {
 		return volume, blocks, nil
 	}
@@ -125,7 +127,8 @@ func (pool *reservationPool) startCall(key reservationKey) (finish func()) {
 	return func() {
 		pool.mutex.Lock()
 		defer pool.mutex.Unlock()
-		if close(ended); pool.lastCalls[key] == ended {
+		close(ended)
+		if pool.lastCalls[key] == ended {
 			delete(pool.lastCalls, key)
 		}
 	}
@@ -133,19 +136,23 @@ func (pool *reservationPool) startCall(key reservationKey) (finish func()) {
 
 // takeUnusedBlocks returns nil if no reservation fits. With isSpreading it does so at times while the gateway
 // has too few to spread its rows.
-func (pool *reservationPool) takeUnusedBlocks(key reservationKey, blockCount int64, avoided []topology.NodeID, isSpreading bool) (*volumemeta.Volume, shard.Range) {
+func (pool *reservationPool) takeUnusedBlocks(
+	key reservationKey, blockCount int64, avoided []topology.NodeID, isSpreading bool,
+) (*volumemeta.Volume, shard.Range) {
 	clusterMap := pool.cluster.GetMap()
 	pool.mutex.Lock()
 	defer pool.mutex.Unlock()
 	pool.unused[key] = slices.DeleteFunc(pool.unused[key], func(reservation *heldReservation) bool {
-		return reservation.Blocks.Count == 0 || slices.ContainsFunc(reservation.Volume.Shards, func(entry volumemeta.Shard) bool {
-			return !clusterMap.IsShardHealthy(entry)
-		})
+		return reservation.Blocks.Count == 0 ||
+			slices.ContainsFunc(reservation.Volume.Shards, func(entry volumemeta.Shard) bool {
+				return !clusterMap.IsShardHealthy(entry)
+			})
 	})
 	fitting := slices.DeleteFunc(slices.Clone(pool.unused[key]), func(reservation *heldReservation) bool {
-		return reservation.Blocks.Count < blockCount || slices.ContainsFunc(reservation.Volume.Shards, func(entry volumemeta.Shard) bool {
-			return slices.Contains(avoided, entry.Node)
-		})
+		return reservation.Blocks.Count < blockCount ||
+			slices.ContainsFunc(reservation.Volume.Shards, func(entry volumemeta.Shard) bool {
+				return slices.Contains(avoided, entry.Node)
+			})
 	})
 	if len(fitting) == 0 {
 		return nil, shard.Range{}
@@ -170,5 +177,8 @@ func consumeBlocks(reservation *volumeapi.Reservation, blockCount int64) shard.R
 func (pool *reservationPool) dropReservations(key reservationKey, takenAt time.Time) {
 	pool.mutex.Lock()
 	defer pool.mutex.Unlock()
-	pool.unused[key] = slices.DeleteFunc(pool.unused[key], func(held *heldReservation) bool { return !held.receivedAt.After(takenAt) })
+	pool.unused[key] = slices.DeleteFunc(
+		pool.unused[key],
+		func(held *heldReservation) bool { return !held.receivedAt.After(takenAt) },
+	)
 }

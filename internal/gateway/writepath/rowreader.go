@@ -88,7 +88,8 @@ func (reader *rowReader) planRow(maxChunkSize int64) (layout rowLayout, memoryBy
 		memoryBytes = min(reader.unreadBytes, capacity, maxHashingBatches*batchBytes)
 	}
 	layout = reader.planBodyLayout(min(reader.unreadBytes, capacity), maxChunkSize)
-	// A narrow profile has up to as many parity chunks as data chunks, and typically half as many. Few slots need one stripe.
+	// A narrow profile has up to as many parity chunks as data chunks, and typically half as many. Few slots need one
+	// stripe.
 	stripeCount := 1
 	if 2*layout.UsedSlots > code.DataSlots {
 		stripeCount = 2

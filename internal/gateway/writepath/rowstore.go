@@ -41,9 +41,16 @@ type RowStore struct {
 }
 
 // NewRowStore also tells the health tracker of client which storage nodes share a rack.
-func NewRowStore(client *mapclient.Client, storageClient *shardclient.Client, transfers *budget.TransferGate) *RowStore {
+func NewRowStore(
+	client *mapclient.Client, storageClient *shardclient.Client, transfers *budget.TransferGate,
+) *RowStore {
 	client.RPC.Health.SetRacks(func(id topology.NodeID) []topology.Peer { return listRackPeers(client.GetMap(), id) })
-	return &RowStore{cluster: client, storage: storageClient, transfers: transfers, reservations: newReservationPool(client)}
+	return &RowStore{
+		cluster:      client,
+		storage:      storageClient,
+		transfers:    transfers,
+		reservations: newReservationPool(client),
+	}
 }
 
 const (
@@ -84,8 +91,15 @@ type rowWriter struct {
 func (store *RowStore) WriteRow(
 	ctx context.Context, id tablet.ID, buffered *Row, register func(extent *shard.Extent, volumeCreatedAt time.Time) error,
 ) (err error) {
-	writer := &rowWriter{store: store, Row: buffered, tabletID: id, startedAt: time.Now(), failures: map[topology.NodeID]error{}}
-	// Any number of volume IDs may have been issued before, and each refusal seals one, so only time limits those attempts.
+	writer := &rowWriter{
+		store:     store,
+		Row:       buffered,
+		tabletID:  id,
+		startedAt: time.Now(),
+		failures:  map[topology.NodeID]error{},
+	}
+	// Any number of volume IDs may have been issued before, and each refusal seals one, so only time limits those
+	// attempts.
 	canSkipVolume := func() bool { return isVolumeRefused(err) && time.Since(writer.startedAt) < writeTimeout }
 	for attempt := 0; (attempt < maxWriteAttempts || canSkipVolume()) && ctx.Err() == nil; attempt++ {
 		volume, blocks, reserveErr := writer.reserveBlocks(ctx)
@@ -97,7 +111,13 @@ func (store *RowStore) WriteRow(
 		// A node's seal needs a report too, because the tablet may have lost its own.
 		needsReport := isVolumeRefused(err)
 		if err == nil {
-			extent := &shard.Extent{Volume: volume.ID, Block: blocks.Start, Length: buffered.length, Shape: buffered.RowShape, Digest: shard.ComputeRowDigest(buffered.chunks)}
+			extent := &shard.Extent{
+				Volume: volume.ID,
+				Block:  blocks.Start,
+				Length: buffered.length,
+				Shape:  buffered.RowShape,
+				Digest: shard.ComputeRowDigest(buffered.chunks),
+			}
 			err = register(extent, volume.CreatedAt)
 			if !isVolumeRefused(err) {
 				return err
@@ -133,9 +153,11 @@ func (writer *rowWriter) reserveBlocks(ctx context.Context) (*volumemeta.Volume,
 	delayed, unreachable := listNodeIDs(delayedPeers), writer.store.listUnreachable(delayedPeers)
 	failed := writer.store.failedNodes.selectFailed(delayed)
 	if len(delayed) > 0 {
-		failed = append(failed, listNodeIDs(writer.store.selectUpStorage(writer.store.cluster.RPC.Health.ListDelayedPeers(health.UnreachableTimeout)))...)
+		unresponsive := writer.store.cluster.RPC.Health.ListDelayedPeers(health.UnreachableTimeout)
+		failed = append(failed, listNodeIDs(writer.store.selectUpStorage(unresponsive))...)
 	}
-	slowCount := len(slices.DeleteFunc(slices.Clone(delayed), func(id topology.NodeID) bool { return slices.Contains(failed, id) }))
+	isFailed := func(id topology.NodeID) bool { return slices.Contains(failed, id) }
+	slowCount := len(slices.DeleteFunc(slices.Clone(delayed), isFailed))
 	clusterMap := writer.store.cluster.GetMap()
 	writer.spareCount = countSpareNodes(clusterMap, failed, slowCount+clusterMap.Settings.Code.DataSlots)
 	// More delayed nodes than a rack's worth mean that the cluster is slow everywhere, and opening volumes around each
@@ -152,15 +174,18 @@ func (writer *rowWriter) reserveBlocks(ctx context.Context) (*volumemeta.Volume,
 	return volume, blocks, err
 }
 
-// reserveBlocksExcluding avoids the nodes that are unreachable or have failed, and also the slow ones if enough others remain.
-func (writer *rowWriter) reserveBlocksExcluding(ctx context.Context, unreachable, slow []topology.NodeID) (*volumemeta.Volume, shard.Range, error) {
+// reserveBlocksExcluding avoids the nodes that are unreachable or have failed, and also the slow ones if enough others
+// remain.
+func (writer *rowWriter) reserveBlocksExcluding(
+	ctx context.Context, unreachable, slow []topology.NodeID,
+) (*volumemeta.Volume, shard.Range, error) {
 	failed := slices.AppendSeq(slices.Clone(unreachable), maps.Keys(writer.failures))
 	if len(slow) > 0 {
-		if volume, blocks, err := writer.store.reservations.takeBlocks(ctx, writer.getReservationKey(), writer.ChunkBlocks, slices.Concat(failed, slow)); err == nil {
+		if volume, blocks, err := writer.takeBlocks(ctx, slices.Concat(failed, slow)); err == nil {
 			return volume, blocks, nil
 		}
 	}
-	volume, blocks, err := writer.store.reservations.takeBlocks(ctx, writer.getReservationKey(), writer.ChunkBlocks, failed)
+	volume, blocks, err := writer.takeBlocks(ctx, failed)
 	for _, failure := range writer.failures {
 		if err != nil && errors.Is(failure, errkind.NoSpace) {
 			return nil, blocks, errkind.NoSpace.Errorf("too few storage nodes have free space: %w", failure)
@@ -169,9 +194,15 @@ func (writer *rowWriter) reserveBlocksExcluding(ctx context.Context, unreachable
 	if err != nil && len(writer.failures) > 0 && !writer.hasRetriedFailures {
 		writer.hasRetriedFailures = true
 		clear(writer.failures)
-		return writer.store.reservations.takeBlocks(ctx, writer.getReservationKey(), writer.ChunkBlocks, unreachable)
+		return writer.takeBlocks(ctx, unreachable)
 	}
 	return volume, blocks, err
+}
+
+func (writer *rowWriter) takeBlocks(
+	ctx context.Context, avoided []topology.NodeID,
+) (*volumemeta.Volume, shard.Range, error) {
+	return writer.store.reservations.takeBlocks(ctx, writer.getReservationKey(), writer.ChunkBlocks, avoided)
 }
 
 func listNodeIDs(peers []topology.Peer) (nodes []topology.NodeID) {
@@ -186,8 +217,14 @@ type writeResult struct {
 	err  error
 }
 
-func (writer *rowWriter) writeChunks(ctx context.Context, volume *volumemeta.Volume, blocks shard.Range) (firstErr error) {
-	writes, parity := storage.EncodeRow(writer.store.cluster.GetMap().LocateShards(volume, volume.Shards), shard.Ranges{blocks}, writer.chunks)
+func (writer *rowWriter) writeChunks(
+	ctx context.Context, volume *volumemeta.Volume, blocks shard.Range,
+) (firstErr error) {
+	writes, parity := storage.EncodeRow(
+		writer.store.cluster.GetMap().LocateShards(volume, volume.Shards),
+		shard.Ranges{blocks},
+		writer.chunks,
+	)
 	defer shard.ReleaseBuffers(parity...)
 	writeCtx, cancel := context.WithCancel(qos.WithClass(ctx, qos.ClassClient))
 	defer cancel()
@@ -208,11 +245,13 @@ func (writer *rowWriter) writeChunks(ctx context.Context, volume *volumemeta.Vol
 	// The first call follows about half of the answers, so a few slow nodes do not count as congestion.
 	initialSlowCount := writer.store.cluster.RPC.CountSlowArrivals()
 	isCongested := sync.OnceValue(func() bool {
-		return time.Since(startedAt) >= rpc.SlowPayloadDuration && writer.store.cluster.RPC.CountSlowArrivals() > initialSlowCount
+		return time.Since(startedAt) >= rpc.SlowPayloadDuration &&
+			writer.store.cluster.RPC.CountSlowArrivals() > initialSlowCount
 	})
 	earlierSlowNodes := writer.slowNodes
 	defer clock.StartRepeating(writeCtx, chunkTimeout, func(context.Context) bool {
-		if len(writer.store.listUnreachable(slices.Collect(maps.Keys(writes)))) > 0 || writer.checkOutage(earlierSlowNodes) != nil {
+		if len(writer.store.listUnreachable(slices.Collect(maps.Keys(writes)))) > 0 ||
+			writer.checkOutage(earlierSlowNodes) != nil {
 			cancel()
 		}
 		return true

@@ -28,7 +28,8 @@ func (counting *countingStore) measureRecord(key, value []byte) int64 {
 }
 
 func (counting *countingStore) Set(key, value []byte) {
-	if counting.byteDelta += counting.measureRecord(key, value); !counting.isInserting {
+	counting.byteDelta += counting.measureRecord(key, value)
+	if !counting.isInserting {
 		counting.byteDelta -= counting.measureRecord(key, counting.store.Get(key))
 	}
 	counting.store.Set(key, value)

@@ -16,7 +16,8 @@ func newPointSpan(key []byte) keySpan {
 }
 
 func (span keySpan) overlapsSpan(other keySpan) bool {
-	return (len(other.end) == 0 || bytes.Compare(span.start, other.end) < 0) && (len(span.end) == 0 || bytes.Compare(other.start, span.end) < 0)
+	return (len(other.end) == 0 || bytes.Compare(span.start, other.end) < 0) &&
+		(len(span.end) == 0 || bytes.Compare(other.start, span.end) < 0)
 }
 
 // AddKey copies key.

@@ -9,16 +9,18 @@ import (
 )
 
 // A network may drop a leader's large packets and deliver its heartbeats. That leader commits nothing, and still holds
-// off every election. So a follower that has acknowledged all it has received reports its last entry with each heartbeat
-// response, and a leader whose entries do not arrive at a quorum steps down. A follower that waits for its disk reports
-// nothing, because no other leader would commit sooner.
+// off every election. So a follower that has acknowledged all it has received reports its last entry with each
+// heartbeat response, and a leader whose entries do not arrive at a quorum steps down. A follower that waits for its
+// disk reports nothing, because no other leader would commit sooner.
 
 const (
 	// deliveryTicks is how long a follower may receive no entry that it lacks. It outlasts the replacement of a stalled
-	// connection, and doubles up to maxDeliveryBackoff times while a replica commits no proposal, in case the link is only slow.
+	// connection, and doubles up to maxDeliveryBackoff times while a replica commits no proposal, in case the link is only
+	// slow.
 	deliveryTicks      = 40
 	maxDeliveryBackoff = 3
-	// abstentionTicks is how long such a leader then leaves the election to the others. Its log is the longest, so it would win.
+	// abstentionTicks is how long such a leader then leaves the election to the others. Its log is the longest, so it
+	// would win.
 	abstentionTicks = 30
 )
 
@@ -54,7 +56,8 @@ func (r *Replica) noteDeliveryReport(from topology.NodeID, last *EntryID) {
 // isReceiving allows for the transfer of a large append, and of a snapshot.
 func (r *Replica) isReceiving(id topology.NodeID) bool {
 	follower := r.pacing.getFollower(id)
-	if follower.missing == nil || r.tick < follower.missing.sinceTick+(deliveryTicks+follower.largeAppendTicks)<<r.deliveryBackoff {
+	if follower.missing == nil ||
+		r.tick < follower.missing.sinceTick+(deliveryTicks+follower.largeAppendTicks)<<r.deliveryBackoff {
 		return true
 	}
 	isInSnapshot := false

@@ -9,8 +9,8 @@ import (
 )
 
 // Two committed logs can conflict only after more faults than recovery tolerates. Raft assumes that they never do: it
-// would acknowledge the leader's entries in place of its own, or install a snapshot over them. A replica that finds such
-// a conflict may hold the only copy of acknowledged writes, so it stops for good and keeps its data.
+// would acknowledge the leader's entries in place of its own, or install a snapshot over them. A replica that finds
+// such a conflict may hold the only copy of acknowledged writes, so it stops for good and keeps its data.
 
 // maxTermHistoryLength bounds the elections after which a conflict with a snapshot is still detected.
 const maxTermHistoryLength = 128
@@ -35,7 +35,8 @@ func (history termHistory) conflictsWith(id EntryID) bool {
 	return len(history) > 0 && history[0].Term < id.Term
 }
 
-// conflictsWithAppend reports whether the append implies another entry than an applied one, at an index of at most limit.
+// conflictsWithAppend reports whether the append implies another entry than an applied one, at an index of at most
+// limit.
 func (r *Replica) conflictsWithAppend(message *raftpb.Message, limit uint64) bool {
 	if message.GetIndex() > limit {
 		return false
@@ -61,8 +62,15 @@ func (r *Replica) admitLeaderMessage(message *raftpb.Message) bool {
 	case r.storage.hasDiverged:
 	case kind == raftpb.MsgSnap && r.conflictsWithSnapshot(r.stagedSnapshot.header),
 		kind == raftpb.MsgApp && r.conflictsWithAppend(message, min(applied, message.GetCommit())):
-		r.options.Logger.Error("stopped a replica whose committed log conflicts with the leader's; its data is kept",
-			"leader", r.getPeer(topology.NodeID(message.GetFrom())).Address, "leader_term", message.GetTerm(), "applied_index", applied)
+		r.options.Logger.Error(
+			"stopped a replica whose committed log conflicts with the leader's; its data is kept",
+			"leader",
+			r.getPeer(topology.NodeID(message.GetFrom())).Address,
+			"leader_term",
+			message.GetTerm(),
+			"applied_index",
+			applied,
+		)
 		r.storage.markDiverged()
 		r.needsSync, r.recovery = true, nil
 		r.forgetLeader()

@@ -13,20 +13,24 @@ import (
 // campaignSpacing exceeds a round of pre-votes, plus the spread with which members notice a stopped leader.
 const campaignSpacing = 10 * time.Millisecond
 
-// ReportStopped says that the process of member id has ended or answers no calls. If that was the leader, the driver calls
-// campaign after delay, which differs among the members. A wrong report costs at most an election.
+// ReportStopped says that the process of member id has ended or answers no calls. If that was the leader, the driver
+// calls campaign after delay, which differs among the members. A wrong report costs at most an election.
 func (r *Replica) ReportStopped(id topology.NodeID) (delay time.Duration, campaign func()) {
 	if id != r.leaderID || r.role != raft.StateFollower {
 		return 0, nil
 	}
 	r.forgetLeader()
-	others := slices.DeleteFunc(listIDs(r.storage.Membership.Peers), func(other uint64) bool { return other == uint64(id) })
+	others := slices.DeleteFunc(
+		listIDs(r.storage.Membership.Peers),
+		func(other uint64) bool { return other == uint64(id) },
+	)
 	term, rank := r.term, slices.Index(others, uint64(r.options.Self.ID))
 	return campaignSpacing/2 + time.Duration(rank)*campaignSpacing, func() {
 		switch {
 		case r.term != term || r.leaderID != 0:
 		case r.preVotedTerm == term+1:
-			// The other member asks for votes only after a sync, which can outlast campaignSpacing. A second candidate would split them.
+			// The other member asks for votes only after a sync, which can outlast campaignSpacing. A second candidate would
+			// split them.
 			r.shortenElectionTimer(quickCampaignTicks)
 		default:
 			r.startCampaign()
@@ -40,7 +44,9 @@ func (r *Replica) tickElection() {
 	if r.leaderID != 0 && r.tick-r.leaderTick >= leaderLeaseTicks {
 		r.forgetLeader()
 	}
-	if isEager := r.tick < r.fastCampaignEndTick && r.leaderID == 0 && r.role != raft.StateCandidate; isEager || r.tick >= r.campaignTick {
+	if isEager := r.tick < r.fastCampaignEndTick && r.leaderID == 0 &&
+		r.role != raft.StateCandidate; isEager ||
+		r.tick >= r.campaignTick {
 		r.startCampaign()
 	}
 }
@@ -148,7 +154,8 @@ func (r *Replica) notePreVoteRequest(request *raftpb.Message) {
 	}
 }
 
-// noteCompetingCandidate resolves a split vote: only the candidate with the best log, and then the lowest ID, retries early.
+// noteCompetingCandidate resolves a split vote: only the candidate with the best log, and then the lowest ID, retries
+// early.
 func (r *Replica) noteCompetingCandidate(request *raftpb.Message) {
 	if r.hasLowerPriorityThan(request) {
 		r.preemptedTerm = r.term

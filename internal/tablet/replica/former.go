@@ -15,7 +15,8 @@ func (r *Replica) adoptRecordedMembership() {
 
 // isFormerMember reports whether a committed membership that this replica has not applied excludes it.
 func (r *Replica) isFormerMember() bool {
-	return r.newestMembership.Index > r.storage.Membership.Index && !containsPeer(r.newestMembership.Peers, r.options.Self.ID)
+	return r.newestMembership.Index > r.storage.Membership.Index &&
+		!containsPeer(r.newestMembership.Peers, r.options.Self.ID)
 }
 
 // mayLead reports whether the replica may campaign or keep a leadership.

@@ -96,13 +96,15 @@ func (r *Replica) tickIdleness() {
 
 // isSettled reports whether each follower either has the whole log and answers, or is known to be silent.
 func (r *Replica) isSettled() bool {
-	if !r.isLeading() || r.leaderState.change != nil || r.storage.Applied < r.leaderState.lastIndex || len(r.leaderState.queuedProposals) > 0 {
+	if !r.isLeading() || r.leaderState.change != nil || r.storage.Applied < r.leaderState.lastIndex ||
+		len(r.leaderState.queuedProposals) > 0 {
 		return false
 	}
 	isSettled := true
 	r.node.WithProgress(func(progressID uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if id := topology.NodeID(progressID); id != r.options.Self.ID && r.isResponsive(id) {
-			isSettled = isSettled && progress.Match == r.storage.Applied && r.tick-r.leaderState.responseTicks[id] <= heartbeatTicks+1
+			isSettled = isSettled && progress.Match == r.storage.Applied &&
+				r.tick-r.leaderState.responseTicks[id] <= heartbeatTicks+1
 		}
 	})
 	return isSettled

@@ -10,8 +10,9 @@ import (
 	"restripe/internal/base/topology"
 )
 
-// A recovering replica waits for a log at its floor, and broken links can keep each holder of one from winning an election.
-// So members without a leader copy higher logs from each other. docs/design/metadata.md has the safety argument.
+// A recovering replica waits for a log at its floor, and broken links can keep each holder of one from winning an
+// election. So members without a leader copy higher logs from each other. docs/design/metadata.md has the safety
+// argument.
 
 const (
 	// logCopyDelayTicks is the time without a leader after which copying starts. It leaves time for an election.
@@ -61,7 +62,8 @@ func (r *Replica) receiveLogRequest(from topology.NodeID, message Message) {
 	r.sendLogCopy(from, message.Poller, previousIndex)
 }
 
-// sendLogCopy sends up to maxAppendBytes of the entries after previousIndex. The recipient forwards them to a non-zero requester.
+// sendLogCopy sends up to maxAppendBytes of the entries after previousIndex. The recipient forwards them to a non-zero
+// requester.
 func (r *Replica) sendLogCopy(to, requester topology.NodeID, previousIndex uint64) {
 	s := r.storage
 	entries, err := s.Entries(previousIndex+1, s.getLastID().Index+1, maxAppendBytes)
@@ -106,8 +108,8 @@ func (r *Replica) appendLogCopies() error {
 	return nil
 }
 
-// joinPartialCopy returns logCopy with the partial copy that it continues, if any, in front. The sender's log contains the
-// last entry of that copy, and so by Raft's log matching all of it.
+// joinPartialCopy returns logCopy with the partial copy that it continues, if any, in front. The sender's log contains
+// the last entry of that copy, and so by Raft's log matching all of it.
 func (r *Replica) joinPartialCopy(logCopy *raftpb.Message) *raftpb.Message {
 	previous := EntryID{Term: logCopy.GetLogTerm(), Index: logCopy.GetIndex()}
 	partial := r.partialCopies[previous]
@@ -133,7 +135,8 @@ func (r *Replica) appendLogCopy(logCopy *raftpb.Message) {
 		return
 	}
 	clear(r.partialCopies)
-	// The entries up to retainedIndex must not change: they are committed, or the current term's leader may count them as matched.
+	// The entries up to retainedIndex must not change: they are committed, or the current term's leader may count them as
+	// matched.
 	retainedIndex := r.storage.Commit
 	if r.lastLeaderTerm == r.term {
 		retainedIndex = last.Index

@@ -6,8 +6,8 @@ import (
 	"restripe/internal/base/topology"
 )
 
-// The members that answer a recovering replica relay its polls to the others. A relayed poll has the same ID and minimum
-// term as a direct one, so its reply is as binding. Relays only save a wait for voters that are running.
+// The members that answer a recovering replica relay its polls to the others. A relayed poll has the same ID and
+// minimum term as a direct one, so its reply is as binding. Relays only save a wait for voters that are running.
 
 // relayTicks is how long a member may leave direct polls unanswered before they are relayed too.
 const relayTicks = 2 * pollTicks
@@ -24,7 +24,8 @@ func (r *Replica) listRelayTargets(relay topology.NodeID) []topology.Peer {
 	}
 	return slices.DeleteFunc(slices.Clone(membership.Peers), func(peer topology.Peer) bool {
 		replyTick := max(rec.directReplyTicks[peer.ID], rec.startTick)
-		return peer.ID == r.options.Self.ID || peer.ID == relay || !membership.isVoter(peer.ID) || r.tick-replyTick < relayTicks
+		return peer.ID == r.options.Self.ID || peer.ID == relay || !membership.isVoter(peer.ID) ||
+			r.tick-replyTick < relayTicks
 	})
 }
 
@@ -35,9 +36,9 @@ func (r *Replica) relayRequest(poller topology.NodeID, message Message) {
 	}
 }
 
-// sendResponse answers a Poll or LogRequest that sender has sent or relayed. The link back to a relay may be broken, so the
-// response to a relayed request also goes to the requester, and through one other member. Both kinds take the same routes,
-// because a member whose replies arrive never counts as lost, and its log may then have to be copied.
+// sendResponse answers a Poll or LogRequest that sender has sent or relayed. The link back to a relay may be broken, so
+// the response to a relayed request also goes to the requester, and through one other member. Both kinds take the same
+// routes, because a member whose replies arrive never counts as lost, and its log may then have to be copied.
 func (r *Replica) sendResponse(sender topology.NodeID, message Message) {
 	r.sendMessage(sender, message)
 	if message.Poller == 0 {

@@ -57,7 +57,8 @@ func (r *Replica) proposeHorizon(horizon uint64) {
 func (r *Replica) exceedsLogBounds(index, factor uint64) bool {
 	s := r.storage
 	return index < s.Applied &&
-		(s.Applied-index > factor*r.options.MaxLogEntries || s.getSlot(s.Applied).endOffset-s.getSlot(index+1).endOffset > factor*maxLogBytes)
+		(s.Applied-index > factor*r.options.MaxLogEntries ||
+			s.getSlot(s.Applied).endOffset-s.getSlot(index+1).endOffset > factor*maxLogBytes)
 }
 
 // findNeededIndex returns the highest index up to which the log can go without sending a
@@ -72,7 +73,8 @@ func (r *Replica) findNeededIndex() uint64 {
 		if progress.State == tracker.StateProbe {
 			index = progress.Next - 1
 		}
-		if r.isResponsive(topology.NodeID(id)) && index >= r.storage.Truncated.Index && !r.exceedsLogBounds(index, catchUpFactor) {
+		if r.isResponsive(topology.NodeID(id)) && index >= r.storage.Truncated.Index &&
+			!r.exceedsLogBounds(index, catchUpFactor) {
 			needed = min(needed, index)
 		}
 	})

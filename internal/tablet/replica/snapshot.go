@@ -24,8 +24,16 @@ func (r *Replica) sendSnapshot(to topology.NodeID, term uint64) {
 
 func (r *Replica) emitSnapshots() {
 	for _, request := range r.snapshotRequests {
-		header := SnapshotHeader{LeaderTerm: request.term, Last: r.storage.getID(r.storage.Applied), Membership: r.storage.Membership, History: r.storage.history}
-		r.output.Snapshots = append(r.output.Snapshots, OutgoingSnapshot{To: r.getPeer(request.to), Header: header, Prefix: r.GetDataPrefix()})
+		header := SnapshotHeader{
+			LeaderTerm: request.term,
+			Last:       r.storage.getID(r.storage.Applied),
+			Membership: r.storage.Membership,
+			History:    r.storage.history,
+		}
+		r.output.Snapshots = append(
+			r.output.Snapshots,
+			OutgoingSnapshot{To: r.getPeer(request.to), Header: header, Prefix: r.GetDataPrefix()},
+		)
 	}
 	r.snapshotRequests = nil
 }

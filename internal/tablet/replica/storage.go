@@ -149,7 +149,8 @@ func (s *storage) markDiverged() {
 	s.store.Set(s.prefix.AppendTag(divergedTag), []byte{1})
 }
 
-// deleteRangeUnlessEmpty avoids a range tombstone, which would keep the tables of a later snapshot out of Pebble's last level.
+// deleteRangeUnlessEmpty avoids a range tombstone, which would keep the tables of a later snapshot out of Pebble's last
+// level.
 func deleteRangeUnlessEmpty(store kv.Store, start, end []byte) {
 	isEmpty := true
 	store.Scan(start, end, func(_, _ []byte) bool {
@@ -310,7 +311,8 @@ func (s *storage) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
 		if err != nil {
 			return nil, err
 		}
-		if size += uint64(len(entry.GetData())) + entryHeaderSize; size > maxSize && index > low {
+		size += uint64(len(entry.GetData())) + entryHeaderSize
+		if size > maxSize && index > low {
 			break
 		}
 		entries = append(entries, entry)

@@ -10,9 +10,10 @@ import (
 	"restripe/internal/base/topology"
 )
 
-// A replica is superseded if a process on a copy of its directory has recovered under its ID while it was paused or cut off.
-// It then lacks what that copy has acknowledged, like an old disk. The copy's fence is above its own, and has reached another
-// member of every quorum. Elections and recoveries pass such fences on, so the replica recovers again before its vote counts.
+// A replica is superseded if a process on a copy of its directory has recovered under its ID while it was paused or cut
+// off. It then lacks what that copy has acknowledged, like an old disk. The copy's fence is above its own, and has
+// reached another member of every quorum. Elections and recoveries pass such fences on, so the replica recovers again
+// before its vote counts.
 
 // Fence is the highest minimum term that any process has sent in a poll as Member.
 type Fence struct {
@@ -26,7 +27,8 @@ func (message Message) carriesFences() bool {
 		return message.PollReply != nil
 	}
 	kind := message.Raft.Body.GetType()
-	return kind == raftpb.MsgPreVoteResp || kind == raftpb.MsgVote || kind == raftpb.MsgVoteResp || kind == raftpb.MsgTimeoutNow
+	return kind == raftpb.MsgPreVoteResp || kind == raftpb.MsgVote || kind == raftpb.MsgVoteResp ||
+		kind == raftpb.MsgTimeoutNow
 }
 
 func (r *Replica) listFences() (fences []Fence) {

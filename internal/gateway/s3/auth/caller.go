@@ -129,8 +129,8 @@ func (caller *Caller) CheckActive(ctx context.Context) error {
 
 // RecheckExpiry fails if a correction of the cluster time shows that the request had expired when it was authenticated,
 // or was authenticated with an outdated key.
-// The time of a machine that resumes from a suspension is behind until a tablet answers. The error is no refusal, because
-// earlier calls may have had an effect.
+// The time of a machine that resumes from a suspension is behind until a tablet answers. The error is no refusal,
+// because earlier calls may have had an effect.
 func (caller *Caller) RecheckExpiry(ctx context.Context) error {
 	now, err := caller.authority.GetTime(ctx)
 	if err != nil {
@@ -141,11 +141,14 @@ func (caller *Caller) RecheckExpiry(ctx context.Context) error {
 		return nil
 	}
 	if caller.isExpiredAt(caller.now.Add(lag)) || caller.key.IsExpiredAt(caller.now.Add(lag)) {
-		return errkind.Unavailable.Errorf("the gateway's time was %v behind, and the request's signature has expired", lag.Round(time.Millisecond))
+		return errkind.Unavailable.Errorf(
+			"the gateway's time was %v behind, and the request's signature has expired", lag.Round(time.Millisecond))
 	}
 	latest, err := caller.authority.Keys.GetKey(ctx, caller.key.AccessKey)
 	if errors.Is(err, errkind.NotFound) || err == nil && !latest.HasSameAccess(caller.key) {
-		return errkind.Unavailable.Errorf("the gateway's time was %v behind, and the request's access key has been revoked or changed", lag.Round(time.Millisecond))
+		return errkind.Unavailable.Errorf(
+			"the gateway's time was %v behind, and the request's access key has been revoked or changed",
+			lag.Round(time.Millisecond))
 	}
 	return err
 }

@@ -106,12 +106,18 @@ func (handler Handler) PutPublicAccessBlock(request *exchange.Request, _ *exchan
 		BlocksACLs: input.BlockPublicAcls, IgnoresACLs: input.IgnorePublicAcls,
 		BlocksPolicy: input.BlockPublicPolicy, RestrictsBucket: input.RestrictPublicBuckets,
 	}
-	return handler.changeConfiguration(request, bucketmeta.PublicAccessBlockField, bucketmeta.Configuration{PublicAccessBlock: block})
+	return handler.changeConfiguration(
+		request,
+		bucketmeta.PublicAccessBlockField,
+		bucketmeta.Configuration{PublicAccessBlock: block},
+	)
 }
 
 // DeletePublicAccessBlock serves the S3 operation of that name.
 func (handler Handler) DeletePublicAccessBlock(request *exchange.Request, response *exchange.Response) error {
-	return response.WriteNoContent(handler.changeConfiguration(request, bucketmeta.PublicAccessBlockField, bucketmeta.Configuration{}))
+	return response.WriteNoContent(
+		handler.changeConfiguration(request, bucketmeta.PublicAccessBlockField, bucketmeta.Configuration{}),
+	)
 }
 
 // GetBucketACL serves the S3 operation of that name.

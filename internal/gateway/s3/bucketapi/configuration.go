@@ -8,8 +8,14 @@ import (
 	"restripe/internal/metadata/bucketmeta"
 )
 
-func (handler Handler) changeConfiguration(request *exchange.Request, field bucketmeta.ConfigurationField, values bucketmeta.Configuration) error {
-	return handler.backend.ChangeConfiguration(request.Context, request.Bucket, bucketmeta.ConfigurationChange{Field: field, Values: values})
+func (handler Handler) changeConfiguration(
+	request *exchange.Request, field bucketmeta.ConfigurationField, values bucketmeta.Configuration,
+) error {
+	return handler.backend.ChangeConfiguration(
+		request.Context,
+		request.Bucket,
+		bucketmeta.ConfigurationChange{Field: field, Values: values},
+	)
 }
 
 // GetBucketVersioning serves the S3 operation of that name.
@@ -36,9 +42,14 @@ func (handler Handler) PutBucketVersioning(request *exchange.Request, _ *exchang
 	case input.MfaDelete != "" && input.MfaDelete != "Disabled":
 		return apierror.NotImplemented.Errorf("MfaDelete %q is not implemented", input.MfaDelete)
 	case input.Status != bucketmeta.VersioningEnabled && input.Status != bucketmeta.VersioningSuspended:
-		return apierror.MalformedXML.Errorf("Status %q is neither %s nor %s", input.Status, bucketmeta.VersioningEnabled, bucketmeta.VersioningSuspended)
+		return apierror.MalformedXML.Errorf(
+			"Status %q is neither %s nor %s", input.Status, bucketmeta.VersioningEnabled, bucketmeta.VersioningSuspended)
 	}
-	return handler.changeConfiguration(request, bucketmeta.VersioningField, bucketmeta.Configuration{Versioning: input.Status})
+	return handler.changeConfiguration(
+		request,
+		bucketmeta.VersioningField,
+		bucketmeta.Configuration{Versioning: input.Status},
+	)
 }
 
 // GetBucketTagging serves the S3 operation of that name.
@@ -59,7 +70,9 @@ func (handler Handler) PutBucketTagging(request *exchange.Request, response *exc
 	if err != nil {
 		return err
 	}
-	return response.WriteNoContent(handler.changeConfiguration(request, bucketmeta.TagsField, bucketmeta.Configuration{Tags: tags}))
+	return response.WriteNoContent(
+		handler.changeConfiguration(request, bucketmeta.TagsField, bucketmeta.Configuration{Tags: tags}),
+	)
 }
 
 // DeleteBucketTagging serves the S3 operation of that name.

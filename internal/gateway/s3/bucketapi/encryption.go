@@ -85,5 +85,7 @@ func (handler Handler) GetBucketEncryption(request *exchange.Request, response *
 
 // DeleteBucketEncryption serves the S3 operation of that name.
 func (handler Handler) DeleteBucketEncryption(request *exchange.Request, response *exchange.Response) error {
-	return response.WriteNoContent(handler.changeConfiguration(request, bucketmeta.EncryptionField, bucketmeta.Configuration{}))
+	return response.WriteNoContent(
+		handler.changeConfiguration(request, bucketmeta.EncryptionField, bucketmeta.Configuration{}),
+	)
 }

@@ -61,5 +61,7 @@ func (handler Handler) GetBucketLifecycleConfiguration(request *exchange.Request
 
 // DeleteBucketLifecycle serves the S3 operation of that name.
 func (handler Handler) DeleteBucketLifecycle(request *exchange.Request, response *exchange.Response) error {
-	return response.WriteNoContent(handler.changeConfiguration(request, bucketmeta.LifecycleField, bucketmeta.Configuration{}))
+	return response.WriteNoContent(
+		handler.changeConfiguration(request, bucketmeta.LifecycleField, bucketmeta.Configuration{}),
+	)
 }

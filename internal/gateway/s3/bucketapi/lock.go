@@ -30,12 +30,14 @@ type lockDocument struct {
 func (document lockDocument) parseLock() (bucketmeta.ObjectLock, error) {
 	lock := bucketmeta.ObjectLock{IsEnabled: true}
 	if document.ObjectLockEnabled != lockEnabled {
-		return lock, apierror.MalformedXML.Errorf("ObjectLockEnabled is %q, but the only valid value is %s", document.ObjectLockEnabled, lockEnabled)
+		return lock, apierror.MalformedXML.Errorf(
+			"ObjectLockEnabled is %q, but the only valid value is %s", document.ObjectLockEnabled, lockEnabled)
 	} else if document.Rule == nil {
 		return lock, nil
 	}
 	retention := document.Rule.DefaultRetention
-	switch lock.DefaultMode = retention.Mode; {
+	lock.DefaultMode = retention.Mode
+	switch {
 	case (retention.Days == nil) == (retention.Years == nil):
 		return lock, apierror.MalformedXML.Errorf("DefaultRetention needs exactly one of Days and Years")
 	case retention.Days != nil && *retention.Days > 0 && *retention.Days <= maxRetentionDays:
@@ -43,7 +45,8 @@ func (document lockDocument) parseLock() (bucketmeta.ObjectLock, error) {
 	case retention.Years != nil && *retention.Years > 0 && *retention.Years <= exchange.MaxRetentionYears:
 		lock.DefaultYears = *retention.Years
 	default:
-		return lock, apierror.InvalidRetentionPeriod.Errorf("DefaultRetention needs 1 to %d Days or 1 to %d Years", maxRetentionDays, exchange.MaxRetentionYears)
+		return lock, apierror.InvalidRetentionPeriod.Errorf(
+			"DefaultRetention needs 1 to %d Days or 1 to %d Years", maxRetentionDays, exchange.MaxRetentionYears)
 	}
 	return lock, exchange.ValidateRetentionMode(retention.Mode, apierror.MalformedXML)
 }

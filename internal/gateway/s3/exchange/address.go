@@ -56,8 +56,10 @@ func ParseCopySource(value string) (source object.GetRequest, err error) {
 	path, pathErr := url.QueryUnescape(encodedPath)
 	query, queryErr := parseQuery(rawQuery)
 	source.Bucket, source.Key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/")
-	if pathErr != nil || queryErr != nil || source.Key == "" || len(query) > 1 || len(query) == 1 && !query.Has("versionId") {
-		return source, apierror.InvalidArgument.Errorf("%s %q is not a URL-encoded BUCKET/KEY with an optional ?versionId=ID", CopySourceHeader, value)
+	if pathErr != nil || queryErr != nil || source.Key == "" || len(query) > 1 ||
+		len(query) == 1 && !query.Has("versionId") {
+		return source, apierror.InvalidArgument.Errorf(
+			"%s %q is not a URL-encoded BUCKET/KEY with an optional ?versionId=ID", CopySourceHeader, value)
 	}
 	source.VersionID, err = ParseVersionParameter(query)
 	return source, cmp.Or(err, ValidateBucketName(source.Bucket), ValidateKey(source.Key))

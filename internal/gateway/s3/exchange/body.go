@@ -68,7 +68,8 @@ func (request *Request) OpenObjectBody() (object.Body, error) {
 	return body, ValidatePayloadSize(body.Size)
 }
 
-// ReadDocument returns the whole verified body of an operation that takes XML, once the request has the memory to decode it.
+// ReadDocument returns the whole verified body of an operation that takes XML, once the request has the memory to
+// decode it.
 func (request *Request) ReadDocument() ([]byte, error) {
 	body, err := request.openBody()
 	if err != nil {
@@ -82,14 +83,16 @@ func (request *Request) ReadDocument() ([]byte, error) {
 		}
 	}
 	if max(body.Size, int64(received.GetSize())) > xmldoc.MaxSize {
-		return nil, apierror.MaxMessageLengthExceeded.Errorf("the XML document is longer than the maximum of %d bytes", xmldoc.MaxSize)
+		return nil, apierror.MaxMessageLengthExceeded.Errorf(
+			"the XML document is longer than the maximum of %d bytes", xmldoc.MaxSize)
 	}
 	if err := request.AcquireDecodedMemory(xmldoc.EstimateDecodedSize(received)); err != nil {
 		return nil, err
 	}
 	document := slices.Concat(received.GetChunks()...)
 	if digest := md5.Sum(document); body.MD5 != nil && !bytes.Equal(digest[:], body.MD5) {
-		return nil, apierror.BadDigest.Errorf("the MD5 digest of the body is %x, but Content-MD5 declares %x", digest, body.MD5)
+		return nil, apierror.BadDigest.Errorf(
+			"the MD5 digest of the body is %x, but Content-MD5 declares %x", digest, body.MD5)
 	}
 	return document, nil
 }
@@ -100,7 +103,9 @@ func (request *Request) receiveBytes(received *budget.Buffer, source io.Reader) 
 	if isRevoked {
 		// A deadline that is set after the last byte breaks the connection too.
 		request.Body.CloseAfterResponse()
-		return apierror.RequestTimeout.Errorf("the XML document took more than %s to arrive while other requests waited for its memory", budget.MaxContendedTransferTime)
+		return apierror.RequestTimeout.Errorf(
+			"the XML document took more than %s to arrive while other requests waited for its memory",
+			budget.MaxContendedTransferTime)
 	}
 	return err
 }

@@ -77,16 +77,33 @@ func (response *Response) ConvertError(err error) *apierror.Error {
 		return &apierror.Error{Code: code, Message: err.Error()}
 	}
 	response.logFailure(err)
-	return &apierror.Error{Code: apierror.InternalError, Message: "internal error; the gateway log has the cause under request ID " + response.request.ID}
+	return &apierror.Error{
+		Code:    apierror.InternalError,
+		Message: "internal error; the gateway log has the cause under request ID " + response.request.ID,
+	}
 }
 
 func (response *Response) logFailure(err error) {
 	level := slog.LevelError
-	if isDisconnected := response.GetError() != nil || response.request.Context.Err() != nil && errors.Is(err, context.Canceled); isDisconnected {
+	if isDisconnected := response.GetError() != nil ||
+		response.request.Context.Err() != nil && errors.Is(err, context.Canceled); isDisconnected {
 		level = slog.LevelDebug
 	}
-	slog.Log(response.request.Context, level, "S3 request failed",
-		"request_id", response.request.ID, "method", response.request.HTTP.Method, "bucket", response.request.Bucket, "key", response.request.Key, "error", err)
+	slog.Log(
+		response.request.Context,
+		level,
+		"S3 request failed",
+		"request_id",
+		response.request.ID,
+		"method",
+		response.request.HTTP.Method,
+		"bucket",
+		response.request.Bucket,
+		"key",
+		response.request.Key,
+		"error",
+		err,
+	)
 }
 
 func (response *Response) WriteError(err error) {
@@ -104,7 +121,12 @@ func (response *Response) WriteError(err error) {
 		// Otherwise net/http would wait for the rest of the body before it sends the response.
 		response.request.Body.CloseAfterResponse()
 	}
-	result := errorResult{Code: apiError.Code.Name, Message: apiError.Message, Resource: response.request.HTTP.URL.EscapedPath(), RequestID: response.request.ID}
+	result := errorResult{
+		Code:      apiError.Code.Name,
+		Message:   apiError.Message,
+		Resource:  response.request.HTTP.URL.EscapedPath(),
+		RequestID: response.request.ID,
+	}
 	for _, detail := range slices.Concat(response.listSubjects(apiError.Code), apiError.Details) {
 		result.Details = append(result.Details, xmldoc.Element{XMLName: xml.Name{Local: detail.Name}, Text: detail.Value})
 	}

@@ -27,7 +27,10 @@ var bucketNamePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9.-]{1,61}[a-z0-9]$`)
 func ValidateBucketName(name string) error {
 	if !bucketNamePattern.MatchString(name) {
 		return apierror.InvalidBucketName.Errorf(
-			"bucket name %q must have 3 to 63 lower-case letters, digits, periods or hyphens, and start and end with a letter or digit", name)
+			"bucket name %q must have 3 to 63 lower-case letters, digits, periods or hyphens, "+
+				"and start and end with a letter or digit",
+			name,
+		)
 	}
 	if strings.Contains(name, "..") || strings.Contains(name, ".-") || strings.Contains(name, "-.") {
 		return apierror.InvalidBucketName.Errorf("bucket name %q has a period next to a period or hyphen", name)
@@ -52,7 +55,8 @@ func ValidateKey(key string) error {
 
 func ValidatePayloadSize(size int64) error {
 	if size > MaxPayloadSize {
-		return apierror.EntityTooLarge.Errorf("the body has %d bytes, above the maximum of %d per request", size, int64(MaxPayloadSize))
+		return apierror.EntityTooLarge.Errorf(
+			"the body has %d bytes, above the maximum of %d per request", size, int64(MaxPayloadSize))
 	}
 	return nil
 }

@@ -66,10 +66,12 @@ func (request *Request) RequireRight(right access.Rights) error {
 	return request.RequireRightOn(auth.NewObjectTarget(request.Bucket, request.Key), right)
 }
 
-// CheckExpectedOwner compares the owner that a header names, if any, with that of all buckets that the caller can reach.
+// CheckExpectedOwner compares the owner that a header names, if any, with that of all buckets that the caller can
+// reach.
 func (request *Request) CheckExpectedOwner(name string) error {
 	if expected := request.Header.Get(name); expected != "" && expected != request.Caller.GetKey().Customer {
-		return apierror.AccessDenied.Errorf("%s is %q, but the access key belongs to %q", name, expected, request.Caller.GetKey().Customer)
+		return apierror.AccessDenied.Errorf(
+			"%s is %q, but the access key belongs to %q", name, expected, request.Caller.GetKey().Customer)
 	}
 	return nil
 }

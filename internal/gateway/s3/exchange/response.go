@@ -82,7 +82,12 @@ func (response *Response) WriteDocument(status int, rootName string, content any
 		// The first chunk needs no wait, so this cannot fail.
 		_, _ = io.WriteString(document, xml.Header)
 	}
-	err := xml.NewEncoder(document).EncodeElement(content, xml.StartElement{Name: xml.Name{Local: rootName}, Attr: attributes})
+	err := xml.NewEncoder(
+		document,
+	).EncodeElement(
+		content,
+		xml.StartElement{Name: xml.Name{Local: rootName}, Attr: attributes},
+	)
 	response.request.Memory.ReleaseDecodedMemory()
 	if err != nil {
 		return fmt.Errorf("encode XML element %s: %w", rootName, err)

@@ -40,10 +40,13 @@ func CollectTags(list []Tag, maxCount int) (tags map[string]string, err error) {
 		switch _, isRepeated := tags[tag.Key]; {
 		case isRepeated:
 			return nil, apierror.InvalidTag.Errorf("two tags have key %q", tag.Key)
-		case tag.Key == "" || utf8.RuneCountInString(tag.Key) > maxTagKeyLength || utf8.RuneCountInString(tag.Value) > maxTagValueLength:
-			return nil, apierror.InvalidTag.Errorf("a tag needs a key of 1 to %d characters and a value of at most %d", maxTagKeyLength, maxTagValueLength)
+		case tag.Key == "" || utf8.RuneCountInString(tag.Key) > maxTagKeyLength ||
+			utf8.RuneCountInString(tag.Value) > maxTagValueLength:
+			return nil, apierror.InvalidTag.Errorf(
+				"a tag needs a key of 1 to %d characters and a value of at most %d", maxTagKeyLength, maxTagValueLength)
 		case !tagPattern.MatchString(tag.Key) || !tagPattern.MatchString(tag.Value):
-			return nil, apierror.InvalidTag.Errorf("tag %q=%q has a character other than letters, digits, spaces and _.:/=+-@", tag.Key, tag.Value)
+			return nil, apierror.InvalidTag.Errorf(
+				"tag %q=%q has a character other than letters, digits, spaces and _.:/=+-@", tag.Key, tag.Value)
 		case strings.HasPrefix(tag.Key, "aws:"):
 			return nil, apierror.InvalidTag.Errorf("tag key %q has the reserved prefix aws:", tag.Key)
 		}

@@ -86,8 +86,8 @@ func (reader *BodyReader) InterruptRead() { _ = reader.controller.SetReadDeadlin
 // CloseAfterResponse tells the client that the connection takes no further request.
 func (reader *BodyReader) CloseAfterResponse() { reader.responseHeader.Set("Connection", "close") }
 
-// WatchForDisconnect covers a request with an unread body, whose connection net/http does not watch. The caller must not
-// read the body until stop has returned.
+// WatchForDisconnect covers a request with an unread body, whose connection net/http does not watch. The caller must
+// not read the body until stop has returned.
 func (reader *BodyReader) WatchForDisconnect(onDisconnect func()) (stop func()) {
 	raw := reader.socket.getRawConnection()
 	if raw == nil || reader.err != nil {

@@ -40,10 +40,11 @@ const (
 // budgetListener bounds the memory and the descriptors that clients without a key can hold. It works below net/http,
 // which parses a header before any handler sees it.
 //
-// A connection is anonymous from its start, or from the first byte of a later request, until that request's signature has
-// been verified. No connection waits for the budget: if it is exceeded, the oldest anonymous connections are closed. A client
-// with a key sends its headers at once, so those are the connections of other clients. Small and large charges are each
-// guaranteed half of the budget, so that a few hundred large ones cannot close a connection within its first round trips.
+// A connection is anonymous from its start, or from the first byte of a later request, until that request's signature
+// has been verified. No connection waits for the budget: if it is exceeded, the oldest anonymous connections are
+// closed. A client with a key sends its headers at once, so those are the connections of other clients. Small and large
+// charges are each guaranteed half of the budget, so that a few hundred large ones cannot close a connection within its
+// first round trips.
 type budgetListener struct {
 	net.Listener
 	connectionCharge int
@@ -64,7 +65,10 @@ type chargeQueue struct {
 // NewListener returns the listener for a server whose ConnContext is WithConnection and whose ConnState is
 // NoteConnectionState. TLS must be layered on the result.
 func NewListener(listener net.Listener) net.Listener {
-	connectionCharge := max(minConnectionCharge, int(anonymousDescriptorFraction*anonymousMemoryBytes/getDescriptorLimit()))
+	connectionCharge := max(
+		minConnectionCharge,
+		int(anonymousDescriptorFraction*anonymousMemoryBytes/getDescriptorLimit()),
+	)
 	return &budgetListener{Listener: listener, connectionCharge: connectionCharge}
 }
 
@@ -130,8 +134,8 @@ func (connection *budgetConnection) Close() error {
 	return connection.Conn.Close()
 }
 
-// setRequestCharge replaces the charge of an anonymous connection, and closes the oldest ones of the queue with the higher
-// sum until the charges fit the budget.
+// setRequestCharge replaces the charge of an anonymous connection, and closes the oldest ones of the queue with the
+// higher sum until the charges fit the budget.
 func (connection *budgetConnection) setRequestCharge(requestCharge int64) {
 	connection.requestCharge.Store(requestCharge)
 	listener := connection.listener
@@ -182,7 +186,9 @@ func (connection *budgetConnection) removeCharge() {
 // NoteParsedHeader lowers the charge, so that requests fit the budget while they wait for their keys.
 func (socket Socket) NoteParsedHeader(fieldCount int) {
 	if connection := socket.budgeted; connection != nil {
-		connection.setRequestCharge(chargePerParsedByte*connection.receivedBytes.Load() + chargePerParsedField*int64(fieldCount))
+		connection.setRequestCharge(
+			chargePerParsedByte*connection.receivedBytes.Load() + chargePerParsedField*int64(fieldCount),
+		)
 	}
 }
 
@@ -206,7 +212,8 @@ func NoteConnectionState(accepted net.Conn, state http.ConnState) {
 	}
 }
 
-// startNextRequest resets the accounting. After an authenticated request, the connection has no charge while it is idle.
+// startNextRequest resets the accounting. After an authenticated request, the connection has no charge while it is
+// idle.
 func (connection *budgetConnection) startNextRequest() {
 	connection.receivedBytesLimit.Store(0)
 	if connection.isAuthenticated.Swap(false) {
@@ -222,7 +229,8 @@ func (connection *budgetConnection) startNextRequest() {
 }
 
 // Connections that stay open between signed requests take at most one in persistentDescriptorFraction of the process's
-// file descriptors. The others end with their response, which says so. Closing an idle one would race with its next request.
+// file descriptors. The others end with their response, which says so. Closing an idle one would race with its next
+// request.
 const persistentDescriptorFraction = 4
 
 func getDescriptorLimit() uint64 {
@@ -242,7 +250,8 @@ func (socket Socket) AcquirePersistence() bool {
 	listener := connection.listener
 	listener.mutex.Lock()
 	defer listener.mutex.Unlock()
-	if !connection.isPersistent && !connection.isClosed && listener.persistentCount < getDescriptorLimit()/persistentDescriptorFraction {
+	if !connection.isPersistent && !connection.isClosed &&
+		listener.persistentCount < getDescriptorLimit()/persistentDescriptorFraction {
 		connection.isPersistent = true
 		listener.persistentCount++
 	}

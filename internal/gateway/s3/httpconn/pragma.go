@@ -7,8 +7,8 @@ import (
 	"unsafe"
 )
 
-// impliedCacheControl is the string constant that net/http sets as Cache-Control if a request has "Pragma: no-cache" and
-// no Cache-Control. It is empty if net/http sets none.
+// impliedCacheControl is the string constant that net/http sets as Cache-Control if a request has "Pragma: no-cache"
+// and no Cache-Control. It is empty if net/http sets none.
 var impliedCacheControl = probeImpliedCacheControl()
 
 func probeImpliedCacheControl() string {
@@ -19,11 +19,14 @@ func probeImpliedCacheControl() string {
 	return request.Header.Get("Cache-Control")
 }
 
-// RemoveImpliedCacheControl removes a Cache-Control that the client has not sent. Only the address of its value identifies
-// it: net/http allocates every value that it has read. It must precede the verification of the signature, which then fails
-// if it covers a removed header.
+// RemoveImpliedCacheControl removes a Cache-Control that the client has not sent. Only the address of its value
+// identifies it: net/http allocates every value that it has read. It must precede the verification of the signature,
+// which then fails if it covers a removed header.
 func RemoveImpliedCacheControl(header http.Header) {
-	if value := header.Get("Cache-Control"); value != "" && unsafe.StringData(value) == unsafe.StringData(impliedCacheControl) {
+	if value := header.Get(
+		"Cache-Control",
+	); value != "" &&
+		unsafe.StringData(value) == unsafe.StringData(impliedCacheControl) {
 		header.Del("Cache-Control")
 	}
 }

@@ -8,7 +8,8 @@ import (
 )
 
 // GetClientAddress returns the address of the request's peer or, if that is a trusted proxy, the last address in
-// X-Forwarded-For that is not one. Each proxy appends its own peer, so a client controls only the addresses before that.
+// X-Forwarded-For that is not one. Each proxy appends its own peer, so a client controls only the addresses before
+// that.
 func GetClientAddress(request *http.Request, trustedProxies []netip.Prefix) string {
 	client := request.RemoteAddr
 	if len(trustedProxies) == 0 {
@@ -20,7 +21,8 @@ func GetClientAddress(request *http.Request, trustedProxies []netip.Prefix) stri
 			break
 		}
 		var isValid bool
-		if address, isValid = parseHopAddress(strings.TrimSpace(hop)); isValid {
+		address, isValid = parseHopAddress(strings.TrimSpace(hop))
+		if isValid {
 			client = address.String()
 		}
 	}

@@ -58,7 +58,8 @@ func (writer *ResponseWriter) Write(data []byte) (writtenSize int, err error) {
 		extendWriteDeadline(writer.controller)
 		count, err := writer.writePiece(piece)
 		writer.byteCount += int64(count)
-		if writtenSize += count; err != nil {
+		writtenSize += count
+		if err != nil {
 			writer.err = err
 			return writtenSize, err
 		}
@@ -84,13 +85,17 @@ func (writer *ResponseWriter) writePiece(piece []byte) (int, error) {
 // no measure of that: Linux wakes a writer only when a third of the send buffer is free, which can be over a megabyte.
 func (writer *ResponseWriter) startProgressChecks() {
 	var previousBytes uint64
-	writer.stopChecks = clock.StartRepeating(context.Background(), progressCheckInterval, func(context.Context) (more bool) {
-		if acknowledgedBytes := writer.socket.getAcknowledgedBytes(); acknowledgedBytes > previousBytes {
-			previousBytes = acknowledgedBytes
-			extendWriteDeadline(writer.controller)
-		}
-		return true
-	})
+	writer.stopChecks = clock.StartRepeating(
+		context.Background(),
+		progressCheckInterval,
+		func(context.Context) (more bool) {
+			if acknowledgedBytes := writer.socket.getAcknowledgedBytes(); acknowledgedBytes > previousBytes {
+				previousBytes = acknowledgedBytes
+				extendWriteDeadline(writer.controller)
+			}
+			return true
+		},
+	)
 }
 
 // StopProgressChecks ends the goroutine that the first write has started.

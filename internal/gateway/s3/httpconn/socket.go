@@ -68,13 +68,17 @@ func (socket Socket) CheckConnected() error {
 		return nil
 	}
 	isDisconnected := false
-	if err := raw.Control(func(descriptor uintptr) { isDisconnected = pollDisconnect(descriptor) }); err != nil || isDisconnected {
+	if err := raw.Control(
+		func(descriptor uintptr) { isDisconnected = pollDisconnect(descriptor) },
+	); err != nil ||
+		isDisconnected {
 		return ErrClientDisconnected
 	}
 	return nil
 }
 
-// getAcknowledgedBytes returns the number of sent bytes that the client's TCP has acknowledged, or 0 if that is unknown.
+// getAcknowledgedBytes returns the number of sent bytes that the client's TCP has acknowledged, or 0 if that is
+// unknown.
 func (socket Socket) getAcknowledgedBytes() uint64 {
 	var info *unix.TCPInfo
 	if raw := socket.getRawConnection(); raw != nil {

@@ -25,7 +25,8 @@ func decodeContinuationToken(token string) (after string, err error) {
 	encoded, isKnownVersion := strings.CutPrefix(token, continuationTokenVersion)
 	decoded, err := base64.RawURLEncoding.DecodeString(encoded)
 	if token != "" && (!isKnownVersion || err != nil || !utf8.Valid(decoded)) {
-		return "", apierror.InvalidArgument.Errorf("continuation-token %q is not a token of format %s", token, continuationTokenVersion)
+		return "", apierror.InvalidArgument.Errorf(
+			"continuation-token %q is not a token of format %s", token, continuationTokenVersion)
 	}
 	return string(decoded), nil
 }
@@ -40,14 +41,17 @@ type listing struct {
 type listFunction func(ctx context.Context, bucket string, query metadata.ListQuery) (metadata.ListPage, error)
 
 // fetchListing completes query, which holds the start position, from the parameters that all listings share.
-func (handler Handler) fetchListing(request *exchange.Request, list listFunction, query metadata.ListQuery, limitParameter string) (result listing, err error) {
+func (handler Handler) fetchListing(
+	request *exchange.Request, list listFunction, query metadata.ListQuery, limitParameter string,
+) (result listing, err error) {
 	query.Prefix, query.Delimiter = request.Query.Get("prefix"), request.Query.Get("delimiter")
 	if query.Limit, err = request.ParsePageSize(limitParameter); err != nil {
 		return result, err
 	}
 	result = listing{query: query, encodingType: request.Query.Get("encoding-type")}
 	if result.encodingType != "" && result.encodingType != "url" {
-		return result, apierror.InvalidArgument.Errorf(`encoding-type is %q, but the only valid value is "url"`, result.encodingType)
+		return result, apierror.InvalidArgument.Errorf(
+			`encoding-type is %q, but the only valid value is "url"`, result.encodingType)
 	}
 	if query.Limit == 0 {
 		return result, handler.backend.HeadBucket(request.Context, request.Bucket)
@@ -123,7 +127,8 @@ func (listing listing) buildObjectsResult(bucket string, objectOwner *exchange.O
 	result := listObjectsResult{Name: bucket, MaxKeys: listing.query.Limit, listingFields: fields}
 	for _, entry := range entries {
 		result.Contents = append(result.Contents, objectEntry{
-			Key: listing.encodeKey(entry.Key), LastModified: xmldoc.FormatTimestamp(entry.ModifiedAt), ETag: exchange.FormatETagElement(entry.ETag),
+			Key: listing.encodeKey(entry.Key), LastModified: xmldoc.FormatTimestamp(entry.ModifiedAt),
+			ETag: exchange.FormatETagElement(entry.ETag),
 			Size: entry.Size, Owner: objectOwner, StorageClass: exchange.FormatStorageClass(entry.StorageClass),
 		})
 	}
@@ -138,7 +143,12 @@ type listObjectsV1Result struct {
 
 // ListObjects serves the S3 operation of that name.
 func (handler Handler) ListObjects(request *exchange.Request, response *exchange.Response) error {
-	listing, err := handler.fetchListing(request, handler.backend.ListObjects, metadata.ListQuery{After: request.Query.Get("marker")}, "max-keys")
+	listing, err := handler.fetchListing(
+		request,
+		handler.backend.ListObjects,
+		metadata.ListQuery{After: request.Query.Get("marker")},
+		"max-keys",
+	)
 	if err != nil {
 		return err
 	}

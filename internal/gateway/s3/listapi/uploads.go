@@ -44,12 +44,14 @@ func (handler Handler) ListMultipartUploads(request *exchange.Request, response 
 	}
 	for _, entry := range entries {
 		result.Uploads = append(result.Uploads, uploadEntry{
-			Key: listing.encodeKey(entry.Key), UploadID: entry.Upload.String(), Initiator: request.GetOwner(), Owner: request.GetOwner(),
+			Key: listing.encodeKey(entry.Key), UploadID: entry.Upload.String(), Initiator: request.GetOwner(),
+			Owner:        request.GetOwner(),
 			StorageClass: exchange.FormatStorageClass(entry.StorageClass), Initiated: xmldoc.FormatTimestamp(entry.ModifiedAt),
 		})
 	}
 	if nextMarker, exists := listing.getNextMarker(); exists {
-		if result.NextKeyMarker = listing.encodeKey(nextMarker.Key); !nextMarker.IsPrefix {
+		result.NextKeyMarker = listing.encodeKey(nextMarker.Key)
+		if !nextMarker.IsPrefix {
 			result.NextUploadIDMarker = nextMarker.Upload.String()
 		}
 	}

@@ -50,8 +50,10 @@ func (handler Handler) ListObjectVersions(request *exchange.Request, response *e
 	fields, entries := listing.splitEntries()
 	nextMarker, _ := listing.getNextMarker()
 	result := listVersionsResult{
-		Name: request.Bucket, KeyMarker: listing.encodeKey(query.After), VersionIDMarker: query.AfterVersion, MaxKeys: listing.query.Limit,
-		NextKeyMarker: listing.encodeKey(nextMarker.Key), NextVersionIDMarker: nextMarker.Version.GetPosition(), listingFields: fields,
+		Name: request.Bucket, KeyMarker: listing.encodeKey(query.After), VersionIDMarker: query.AfterVersion,
+		MaxKeys:       listing.query.Limit,
+		NextKeyMarker: listing.encodeKey(nextMarker.Key), NextVersionIDMarker: nextMarker.Version.GetPosition(),
+		listingFields: fields,
 	}
 	for _, entry := range entries {
 		version := versionEntry{

@@ -17,7 +17,14 @@ import (
 const overridePrefix = "response-"
 
 // standardHeaders are stored with an object beside its user metadata. A read can override each with a query parameter.
-var standardHeaders = []string{"cache-control", "content-disposition", "content-encoding", "content-language", "content-type", "expires"}
+var standardHeaders = []string{
+	"cache-control",
+	"content-disposition",
+	"content-encoding",
+	"content-language",
+	"content-type",
+	"expires",
+}
 
 // ListOverrideParameters returns the query parameters with which a read overrides stored headers.
 func ListOverrideParameters() (parameters []string) {
@@ -35,7 +42,8 @@ func parseAttributes(header http.Header, now time.Time) (metadata.Attributes, er
 		if userKey, isUserMetadata := strings.CutPrefix(name, exchange.UserMetadataPrefix); isUserMetadata {
 			userMetadataSize += len(userKey) + len(value)
 		} else if name == "content-encoding" {
-			if value = removeTransportEncoding(value); value == "" {
+			value = removeTransportEncoding(value)
+			if value == "" {
 				continue
 			}
 		} else if !slices.Contains(standardHeaders, name) {
@@ -48,10 +56,12 @@ func parseAttributes(header http.Header, now time.Time) (metadata.Attributes, er
 		totalSize += len(name) + len(value)
 	}
 	if userMetadataSize > exchange.MaxUserMetadataSize {
-		return metadata.Attributes{}, apierror.MetadataTooLarge.Errorf("user metadata has %d bytes, above the maximum of %d", userMetadataSize, exchange.MaxUserMetadataSize)
+		return metadata.Attributes{}, apierror.MetadataTooLarge.Errorf(
+			"user metadata has %d bytes, above the maximum of %d", userMetadataSize, exchange.MaxUserMetadataSize)
 	}
 	if totalSize > exchange.MaxStoredHeaderSize {
-		return metadata.Attributes{}, apierror.RequestHeaderSectionTooLarge.Errorf("stored headers have %d bytes, above the maximum of %d", totalSize, exchange.MaxStoredHeaderSize)
+		return metadata.Attributes{}, apierror.RequestHeaderSectionTooLarge.Errorf(
+			"stored headers have %d bytes, above the maximum of %d", totalSize, exchange.MaxStoredHeaderSize)
 	}
 	tags, err := exchange.ParseTaggingHeader(strings.Join(header.Values(exchange.TaggingHeader), "&"))
 	attributes := metadata.Attributes{Headers: stored, Tags: tags}

@@ -32,10 +32,12 @@ func parseChecksumScheme(header http.Header) (metadata.ChecksumScheme, error) {
 	scheme := metadata.ChecksumScheme{Algorithm: getChecksumAlgorithm(header), Type: getChecksumType(header)}
 	switch {
 	case scheme.Algorithm == "" && scheme.Type != "":
-		return scheme, apierror.InvalidRequest.Errorf("%s needs %s", exchange.ChecksumTypeHeader, exchange.ChecksumAlgorithmHeader)
+		return scheme, apierror.InvalidRequest.Errorf(
+			"%s needs %s", exchange.ChecksumTypeHeader, exchange.ChecksumAlgorithmHeader)
 	case scheme.Type == metadata.FullObjectChecksum && !checksum.IsCRC(scheme.Algorithm),
 		scheme.Type == metadata.CompositeChecksum && scheme.Algorithm == checksum.CRC64NVME:
-		return scheme, apierror.InvalidRequest.Errorf("checksum type %s cannot be used with algorithm %s", scheme.Type, scheme.Algorithm)
+		return scheme, apierror.InvalidRequest.Errorf(
+			"checksum type %s cannot be used with algorithm %s", scheme.Type, scheme.Algorithm)
 	case scheme.Algorithm == checksum.CRC64NVME:
 		scheme.Type = metadata.FullObjectChecksum
 	case scheme.Algorithm != "" && scheme.Type == "":

@@ -45,13 +45,18 @@ func parsePartReferences(document []byte) ([]metadata.PartReference, error) {
 			return nil, err
 		}
 		if index > 0 && part.PartNumber <= references[index-1].Number {
-			return nil, apierror.InvalidPartOrder.Errorf("part %d follows part %d; part numbers must ascend", part.PartNumber, references[index-1].Number)
+			return nil, apierror.InvalidPartOrder.Errorf(
+				"part %d follows part %d; part numbers must ascend", part.PartNumber, references[index-1].Number)
 		}
 		sum, err := parsePartChecksum(part.Checksums)
 		if err != nil {
 			return nil, err
 		}
-		references[index] = metadata.PartReference{Number: part.PartNumber, ETag: exchange.UnquoteETag(part.ETag), Checksum: sum}
+		references[index] = metadata.PartReference{
+			Number:   part.PartNumber,
+			ETag:     exchange.UnquoteETag(part.ETag),
+			Checksum: sum,
+		}
 	}
 	return references, nil
 }
@@ -114,7 +119,8 @@ func (handler UploadHandler) CompleteMultipartUpload(request *exchange.Request, 
 	setVersionHeaders(response, version)
 	setEncryptionHeaders(request, response, version.Encryption)
 	return response.WriteResult("CompleteMultipartUploadResult", completeResult{
-		Location: request.GetURL(), Bucket: request.Bucket, Key: xmldoc.Text(request.Key), ETag: exchange.FormatETagElement(version.ETag),
+		Location: request.GetURL(), Bucket: request.Bucket, Key: xmldoc.Text(request.Key),
+		ETag:           exchange.FormatETagElement(version.ETag),
 		checksumFields: newChecksumFields(version.Checksum),
 	})
 }

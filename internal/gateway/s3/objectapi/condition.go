@@ -30,14 +30,17 @@ func parseTimeHeader(header http.Header, name string) (parsed time.Time, isValid
 	return time.Time{}, false
 }
 
-// validateCopyConditions refuses the source conditions that checkReadConditions would ignore, because the write would go ahead.
+// validateCopyConditions refuses the source conditions that checkReadConditions would ignore, because the write would
+// go ahead.
 func validateCopyConditions(request *exchange.Request) error {
-	for _, name := range []string{exchange.CopyConditionPrefix + "if-modified-since", exchange.CopyConditionPrefix + "if-unmodified-since"} {
+	for _, suffix := range []string{"if-modified-since", "if-unmodified-since"} {
+		name := exchange.CopyConditionPrefix + suffix
 		if _, isValid := parseTimeHeader(request.Header, name); !isValid && request.FindHeader(name) != nil {
 			return apierror.InvalidArgument.Errorf("%s %q is not an HTTP or ISO 8601 date", name, *request.FindHeader(name))
 		}
 	}
-	for _, name := range []string{exchange.CopyConditionPrefix + "if-match", exchange.CopyConditionPrefix + "if-none-match"} {
+	for _, suffix := range []string{"if-match", "if-none-match"} {
+		name := exchange.CopyConditionPrefix + suffix
 		if etags := request.FindHeader(name); etags != nil && exchange.UnquoteETag(*etags) == "" {
 			return apierror.InvalidArgument.Errorf("the ETag in %s is empty", name)
 		}
@@ -47,7 +50,11 @@ func validateCopyConditions(request *exchange.Request) error {
 
 // getUnmodifiedSince returns zero if that header is absent or invalid, or if If-Match overrides it.
 func getUnmodifiedSince(header http.Header, prefix string) time.Time {
-	if limit, isValid := parseTimeHeader(header, prefix+"If-Unmodified-Since"); isValid && len(header.Values(prefix+"If-Match")) == 0 {
+	if limit, isValid := parseTimeHeader(
+		header,
+		prefix+"If-Unmodified-Since",
+	); isValid &&
+		len(header.Values(prefix+"If-Match")) == 0 {
 		return limit
 	}
 	return time.Time{}
@@ -62,14 +69,16 @@ func checkReadConditions(header http.Header, prefix string, version metadata.Obj
 			return apierror.PreconditionFailed.Errorf("If-Match %q does not match ETag %s", etags, version.ETag)
 		}
 	} else if limit := getUnmodifiedSince(header, prefix); !limit.IsZero() && modifiedAt.After(limit) {
-		return apierror.PreconditionFailed.Errorf("the object was modified at %s, after If-Unmodified-Since", xmldoc.FormatTimestamp(modifiedAt))
+		return apierror.PreconditionFailed.Errorf(
+			"the object was modified at %s, after If-Unmodified-Since", xmldoc.FormatTimestamp(modifiedAt))
 	}
 	if etags := header.Values(prefix + "If-None-Match"); len(etags) > 0 {
 		if matchETag(etags, version.ETag, true) {
 			return apierror.NotModified.Errorf("If-None-Match matches ETag %s", version.ETag)
 		}
 	} else if limit, isValid := parseTimeHeader(header, prefix+"If-Modified-Since"); isValid && !modifiedAt.After(limit) {
-		return apierror.NotModified.Errorf("the object was modified at %s, not after If-Modified-Since", xmldoc.FormatTimestamp(modifiedAt))
+		return apierror.NotModified.Errorf(
+			"the object was modified at %s, not after If-Modified-Since", xmldoc.FormatTimestamp(modifiedAt))
 	}
 	return nil
 }
@@ -84,7 +93,8 @@ func matchIfRange(value string, version metadata.Object) bool {
 
 func matchETag(headerValues []string, etag string, allowWeak bool) bool {
 	for candidate := range strings.SplitSeq(strings.Join(headerValues, ","), ",") {
-		if candidate = strings.TrimSpace(candidate); allowWeak {
+		candidate = strings.TrimSpace(candidate)
+		if allowWeak {
 			candidate = strings.TrimPrefix(candidate, "W/")
 		}
 		if candidate == "*" || exchange.UnquoteETag(candidate) == etag {
@@ -102,7 +112,8 @@ func parseWriteCondition(request *exchange.Request) (condition metadata.WriteCon
 		}
 	}
 	if values := request.Header.Values("If-None-Match"); len(values) > 0 {
-		if condition.IfNoneMatch, err = parseRequiredETag(strings.TrimPrefix(strings.Join(values, ","), "W/")); condition.IfNoneMatch == "*" {
+		condition.IfNoneMatch, err = parseRequiredETag(strings.TrimPrefix(strings.Join(values, ","), "W/"))
+		if condition.IfNoneMatch == "*" {
 			condition.IfAbsent, condition.IfNoneMatch = true, ""
 		}
 	}

@@ -32,13 +32,18 @@ func resolveCopySource(request *exchange.Request) (object.GetRequest, error) {
 		return source, err
 	}
 	if text := request.FindHeader(exchange.CopyRangeHeader); text != nil {
-		if source.Range = parseRange(*text); source.Range == nil || source.Range.IsSuffix || source.Range.Last == math.MaxInt64 {
-			return source, apierror.InvalidArgument.Errorf("%s %q does not have the form bytes=FIRST-LAST", exchange.CopyRangeHeader, *text)
+		source.Range = parseRange(*text)
+		if source.Range == nil || source.Range.IsSuffix || source.Range.Last == math.MaxInt64 {
+			return source, apierror.InvalidArgument.Errorf(
+				"%s %q does not have the form bytes=FIRST-LAST", exchange.CopyRangeHeader, *text)
 		}
 	}
 	source.Check = func(version metadata.Object) error { return checkCopySource(request, version, source.Range) }
 	addKeyChecks(request, &source, request.SourceEncryption)
-	return source, cmp.Or(request.CheckExpectedOwner(exchange.SourceOwnerHeader), request.RequireRightOn(auth.NewObjectTarget(source.Bucket, source.Key), access.Read))
+	return source, cmp.Or(
+		request.CheckExpectedOwner(exchange.SourceOwnerHeader),
+		request.RequireRightOn(auth.NewObjectTarget(source.Bucket, source.Key), access.Read),
+	)
 }
 
 func checkCopySource(request *exchange.Request, version metadata.Object, byteRange *metadata.ByteRange) error {
@@ -46,16 +51,21 @@ func checkCopySource(request *exchange.Request, version metadata.Object, byteRan
 		return apierror.PreconditionFailed.Errorf("%v", err)
 	}
 	if byteRange != nil && byteRange.Last >= version.Size {
-		return apierror.InvalidRange.Errorf("%s ends at byte %d, but the source has %d bytes", exchange.CopyRangeHeader, byteRange.Last, version.Size)
+		return apierror.InvalidRange.Errorf(
+			"%s ends at byte %d, but the source has %d bytes", exchange.CopyRangeHeader, byteRange.Last, version.Size)
 	}
 	if _, length, _ := byteRange.ResolveRange(version.Size); length > exchange.MaxPayloadSize {
-		return apierror.InvalidRequest.Errorf("the source has %d bytes, above the maximum of %d per request; copy ranges of it with UploadPartCopy",
-			length, int64(exchange.MaxPayloadSize))
+		return apierror.InvalidRequest.Errorf(
+			"the source has %d bytes, above the maximum of %d per request; copy ranges of it with UploadPartCopy",
+			length,
+			int64(exchange.MaxPayloadSize),
+		)
 	}
 	return nil
 }
 
-// noteCopySource takes the result of a lookup of source. It sets the source's ID in the response, or returns the error of the copy.
+// noteCopySource takes the result of a lookup of source. It sets the source's ID in the response, or returns the error
+// of the copy.
 func noteCopySource(response *exchange.Response, source object.GetRequest, version metadata.Object, err error) error {
 	if errors.Is(err, metadata.ErrDeleteMarker) {
 		return apierror.InvalidRequest.Errorf("%v", err)
@@ -68,7 +78,10 @@ func noteCopySource(response *exchange.Response, source object.GetRequest, versi
 
 // streamCopy passes the source version and its bytes to write, while it keeps the client's connection active.
 // prepareHeaders is that of StartKeepAlive.
-func streamCopy(backend Backend, request *exchange.Request, response *exchange.Response, source object.GetRequest, prepareHeaders func(context.Context) bool, write func(metadata.Object, object.Body) error) error {
+func streamCopy(
+	backend Backend, request *exchange.Request, response *exchange.Response, source object.GetRequest,
+	prepareHeaders func(context.Context) bool, write func(metadata.Object, object.Body) error,
+) error {
 	download, err := backend.GetObject(request.Context, source)
 	var version metadata.Object
 	if err == nil {
@@ -122,7 +135,10 @@ func parseObjectCopy(backend Backend, request *exchange.Request) (operation obje
 	if operation.hasSameKey() {
 		operation.target.Condition.IfSourceUnmodifiedSince = getUnmodifiedSince(request.Header, exchange.CopyConditionPrefix)
 	}
-	if operation.encryption, operation.target.Condition.IfDefaultEncryption, err = selectEncryption(backend, request); err != nil {
+	if operation.encryption, operation.target.Condition.IfDefaultEncryption, err = selectEncryption(
+		backend,
+		request,
+	); err != nil {
 		return operation, err
 	}
 	changesEncryption := operation.encryption.Mode != datakey.Unencrypted || request.SourceEncryption.IsExplicit()
@@ -155,7 +171,8 @@ func (request objectCopy) selectEncryption(source metadata.Object) datakey.Polic
 // errNeedsNewContent means that a copy onto itself cannot keep the stored bytes.
 var errNeedsNewContent = errors.New("the copy needs content of its own")
 
-// buildWrite returns the write of a copy of version, without a body. The copy never inherits a retention period or legal hold.
+// buildWrite returns the write of a copy of version, without a body. The copy never inherits a retention period or
+// legal hold.
 func (request objectCopy) buildWrite(version metadata.Object) object.PutRequest {
 	write := request.target
 	if !request.replacesMetadata {
@@ -173,7 +190,9 @@ func (request objectCopy) buildWrite(version metadata.Object) object.PutRequest 
 	return write
 }
 
-func storeCopy(backend Backend, request *exchange.Request, response *exchange.Response, operation objectCopy) (version metadata.Object, err error) {
+func storeCopy(
+	backend Backend, request *exchange.Request, response *exchange.Response, operation objectCopy,
+) (version metadata.Object, err error) {
 	announcement := &versionAnnouncement{backend: backend, request: request, response: response}
 	if operation.hasSameKey() {
 		version, err = replaceAttributes(backend, request, response, operation, announcement)
@@ -181,22 +200,34 @@ func storeCopy(backend Backend, request *exchange.Request, response *exchange.Re
 			return version, err
 		}
 	}
-	err = streamCopy(backend, request, response, operation.source, announcement.announceID, func(source metadata.Object, body object.Body) (err error) {
-		body.DataKey, err = request.Encryption.CreateKey(request.Context, operation.selectEncryption(source))
-		if err != nil {
+	err = streamCopy(
+		backend,
+		request,
+		response,
+		operation.source,
+		announcement.announceID,
+		func(source metadata.Object, body object.Body) (err error) {
+			body.DataKey, err = request.Encryption.CreateKey(request.Context, operation.selectEncryption(source))
+			if err != nil {
+				return err
+			}
+			write := operation.buildWrite(source)
+			write.Body, write.BeginCommit = body.AddChecksum(
+				cmp.Or(operation.checksumAlgorithm, source.Checksum.Algorithm),
+			), announcement.beginCommit
+			version, err = putWithinQuota(backend, request, write)
 			return err
-		}
-		write := operation.buildWrite(source)
-		write.Body, write.BeginCommit = body.AddChecksum(cmp.Or(operation.checksumAlgorithm, source.Checksum.Algorithm)), announcement.beginCommit
-		version, err = putWithinQuota(backend, request, write)
-		return err
-	})
+		},
+	)
 	return version, err
 }
 
 // replaceAttributes copies an object onto itself without moving its data, as rclone does to record a modification time.
 // It reads the data only to compute a checksum. In a versioned bucket it fails with metadata.ErrHasHistory.
-func replaceAttributes(backend Backend, request *exchange.Request, response *exchange.Response, operation objectCopy, announcement *versionAnnouncement) (version metadata.Object, err error) {
+func replaceAttributes(
+	backend Backend, request *exchange.Request, response *exchange.Response, operation objectCopy,
+	announcement *versionAnnouncement,
+) (version metadata.Object, err error) {
 	source, err := backend.HeadObject(request.Context, request.Bucket, request.Key, operation.source.VersionID)
 	if err := noteCopySource(response, operation.source, source, err); err != nil {
 		return source, err
@@ -216,15 +247,22 @@ func replaceAttributes(backend Backend, request *exchange.Request, response *exc
 		}
 		return backend.ReplaceAttributes(request.Context, operation.buildWrite(source))
 	}
-	err = streamCopy(backend, request, response, operation.source, announcement.announceID, func(source metadata.Object, body object.Body) (err error) {
-		write := operation.buildWrite(source)
-		write.Condition.IfContent = content
-		write.Body = body.AddChecksum(operation.checksumAlgorithm)
-		if _, err = io.Copy(io.Discard, write.Body.Reader); err == nil {
-			version, err = backend.ReplaceAttributes(request.Context, write)
-		}
-		return err
-	})
+	err = streamCopy(
+		backend,
+		request,
+		response,
+		operation.source,
+		announcement.announceID,
+		func(source metadata.Object, body object.Body) (err error) {
+			write := operation.buildWrite(source)
+			write.Condition.IfContent = content
+			write.Body = body.AddChecksum(operation.checksumAlgorithm)
+			if _, err = io.Copy(io.Discard, write.Body.Reader); err == nil {
+				version, err = backend.ReplaceAttributes(request.Context, write)
+			}
+			return err
+		},
+	)
 	return version, err
 }
 
@@ -246,7 +284,14 @@ func (handler Handler) CopyObject(request *exchange.Request, response *exchange.
 	}
 	setVersionHeaders(response, version)
 	setEncryptionHeaders(request, response, version.Encryption)
-	return response.WriteResult("CopyObjectResult", copyResult{exchange.FormatETagElement(version.ETag), xmldoc.FormatTimestamp(version.ModifiedAt), newChecksumFields(version.Checksum)})
+	return response.WriteResult(
+		"CopyObjectResult",
+		copyResult{
+			exchange.FormatETagElement(version.ETag),
+			xmldoc.FormatTimestamp(version.ModifiedAt),
+			newChecksumFields(version.Checksum),
+		},
+	)
 }
 
 // UploadPartCopy serves the S3 operation of that name.
@@ -260,19 +305,33 @@ func (handler UploadHandler) UploadPartCopy(request *exchange.Request, response 
 		return err
 	}
 	var part metadata.Part
-	if err := streamCopy(handler.backend, request, response, source, nil, func(_ metadata.Object, body object.Body) (err error) {
-		body.DataKey = target.dataKey
-		part, err = uploadWithinQuota(handler.backend, request, target, body.AddChecksum(target.checksumAlgorithm))
-		return err
-	}); err != nil {
+	if err := streamCopy(
+		handler.backend,
+		request,
+		response,
+		source,
+		nil,
+		func(_ metadata.Object, body object.Body) (err error) {
+			body.DataKey = target.dataKey
+			part, err = uploadWithinQuota(handler.backend, request, target, body.AddChecksum(target.checksumAlgorithm))
+			return err
+		},
+	); err != nil {
 		return err
 	}
-	return response.WriteResult("CopyPartResult",
-		copyResult{exchange.FormatETagElement(part.ETag), xmldoc.FormatTimestamp(part.ModifiedAt), checksumFields{Checksum: newChecksumElement(part.Checksum)}})
+	return response.WriteResult(
+		"CopyPartResult",
+		copyResult{
+			exchange.FormatETagElement(part.ETag),
+			xmldoc.FormatTimestamp(part.ModifiedAt),
+			checksumFields{Checksum: newChecksumElement(part.Checksum)},
+		},
+	)
 }
 
 // versionAnnouncement fixes the version ID of a long copy before its response starts, because the ID is a header.
-// Either the ID is announced first, and the commit uses it, or the commit begins first, and the response waits for its result.
+// Either the ID is announced first, and the commit uses it, or the commit begins first, and the response waits for its
+// result.
 type versionAnnouncement struct {
 	backend  Backend
 	request  *exchange.Request

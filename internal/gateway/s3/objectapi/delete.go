@@ -30,14 +30,17 @@ func (text deleteCondition) parseCondition() (condition metadata.DeleteCondition
 	}
 	if text.Size != nil {
 		size, err := strconv.ParseInt(*text.Size, 10, 64)
-		if condition.Size = &size; err != nil {
+		condition.Size = &size
+		if err != nil {
 			return condition, apierror.InvalidArgument.Errorf("size %q of a conditional deletion is not an integer", *text.Size)
 		}
 	}
 	if text.LastModifiedTime != nil {
 		var isValid bool
-		if condition.ModifiedAt, isValid = parseConditionTime(*text.LastModifiedTime); !isValid {
-			return condition, apierror.InvalidArgument.Errorf("time %q of a conditional deletion is not an HTTP or ISO 8601 date", *text.LastModifiedTime)
+		condition.ModifiedAt, isValid = parseConditionTime(*text.LastModifiedTime)
+		if !isValid {
+			return condition, apierror.InvalidArgument.Errorf(
+				"time %q of a conditional deletion is not an HTTP or ISO 8601 date", *text.LastModifiedTime)
 		}
 	}
 	return condition, nil
@@ -57,9 +60,12 @@ func authorizeDeletion(request *exchange.Request, target metadata.DeleteTarget) 
 }
 
 // deleteTargets requires the read right if a condition names an ETag, size or time, since the outcome discloses it.
-func deleteTargets(backend Backend, request *exchange.Request, targets ...metadata.DeleteTarget) ([]object.DeleteResult, error) {
+func deleteTargets(
+	backend Backend, request *exchange.Request, targets ...metadata.DeleteTarget,
+) ([]object.DeleteResult, error) {
 	for _, target := range targets {
-		if condition := target.Condition; isExplicitETag(condition.IfMatch) || condition.Size != nil || !condition.ModifiedAt.IsZero() {
+		if condition := target.Condition; isExplicitETag(condition.IfMatch) || condition.Size != nil ||
+			!condition.ModifiedAt.IsZero() {
 			if err := request.RequireRightOn(auth.NewObjectTarget(request.Bucket, target.Key), access.Read); err != nil {
 				return nil, err
 			}
@@ -74,7 +80,11 @@ func (handler Handler) DeleteObject(request *exchange.Request, response *exchang
 	if target.VersionID, err = exchange.ParseVersionParameter(request.Query); err != nil {
 		return err
 	}
-	condition := deleteCondition{request.FindHeader("If-Match"), request.FindHeader(exchange.MatchSizeHeader), request.FindHeader(exchange.MatchModifiedHeader)}
+	condition := deleteCondition{
+		request.FindHeader("If-Match"),
+		request.FindHeader(exchange.MatchSizeHeader),
+		request.FindHeader(exchange.MatchModifiedHeader),
+	}
 	if target.Condition, err = condition.parseCondition(); err != nil {
 		return err
 	}
@@ -127,7 +137,8 @@ func (entry deleteEntry) findField(name string) *string {
 
 func (entry deleteEntry) getField(name string) string { return *cmp.Or(entry.findField(name), new("")) }
 
-// validateStructure refuses whatever parseTarget would ignore, because the deletion could then reach another version than intended.
+// validateStructure refuses whatever parseTarget would ignore, because the deletion could then reach another version
+// than intended.
 func (entry deleteEntry) validateStructure() error {
 	if strings.TrimSpace(entry.Text) != "" || xmldoc.HasDataAttribute(entry.Attributes) {
 		return apierror.MalformedXML.Errorf(`XML element "Object" has unexpected text or an attribute`)
@@ -147,7 +158,11 @@ func (entry deleteEntry) validateStructure() error {
 
 func (entry deleteEntry) parseTarget() (target metadata.DeleteTarget, err error) {
 	target.Key = entry.getField("Key")
-	target.Condition, err = deleteCondition{entry.findField("ETag"), entry.findField("Size"), entry.findField("LastModifiedTime")}.parseCondition()
+	target.Condition, err = deleteCondition{
+		entry.findField("ETag"),
+		entry.findField("Size"),
+		entry.findField("LastModifiedTime"),
+	}.parseCondition()
 	if id := entry.findField("VersionId"); err == nil && id != nil {
 		target.VersionID, err = exchange.ParseVersionID(*id)
 	}
@@ -175,7 +190,8 @@ type deleteResult struct {
 	Errors  []deleteOutcome `xml:"Error"`
 }
 
-// addError shortens the message, because one that quotes an invalid value can be larger than the memory that the request is charged for.
+// addError shortens the message, because one that quotes an invalid value can be larger than the memory that the
+// request is charged for.
 func (result *deleteResult) addError(outcome deleteOutcome, apiError *apierror.Error) {
 	outcome.Code, outcome.Message = apiError.Code.Name, fmt.Sprintf("%.512s", apiError.Message)
 	result.Errors = append(result.Errors, outcome)
@@ -187,7 +203,8 @@ func parseDeleteRequest(document []byte) (request deleteRequest, err error) {
 		return request, err
 	}
 	if len(request.Entries) == 0 || len(request.Entries) > maxDeleteKeyCount {
-		return request, apierror.MalformedXML.Errorf("the request has %d objects, outside the range 1 to %d", len(request.Entries), maxDeleteKeyCount)
+		return request, apierror.MalformedXML.Errorf(
+			"the request has %d objects, outside the range 1 to %d", len(request.Entries), maxDeleteKeyCount)
 	}
 	return request, xmldoc.RejectUnknownElements(request.Unknown)
 }
@@ -211,7 +228,10 @@ func (handler Handler) DeleteObjects(request *exchange.Request, response *exchan
 			err = authorizeDeletion(request, target)
 		}
 		if err != nil {
-			output.addError(deleteOutcome{Key: xmldoc.Text(entry.getField("Key")), VersionID: entry.getField("VersionId")}, response.ConvertError(err))
+			output.addError(
+				deleteOutcome{Key: xmldoc.Text(entry.getField("Key")), VersionID: entry.getField("VersionId")},
+				response.ConvertError(err),
+			)
 			continue
 		}
 		targets = append(targets, target)
@@ -222,7 +242,12 @@ func (handler Handler) DeleteObjects(request *exchange.Request, response *exchan
 	}
 	for index, result := range results {
 		target := targets[index]
-		outcome := deleteOutcome{Key: xmldoc.Text(target.Key), VersionID: string(target.VersionID), DeleteMarker: result.Marker != "", MarkerID: result.Marker}
+		outcome := deleteOutcome{
+			Key:          xmldoc.Text(target.Key),
+			VersionID:    string(target.VersionID),
+			DeleteMarker: result.Marker != "",
+			MarkerID:     result.Marker,
+		}
 		if result.Err != nil {
 			output.addError(outcome, response.ConvertError(result.Err))
 			continue

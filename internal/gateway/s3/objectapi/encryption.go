@@ -11,7 +11,9 @@ import (
 )
 
 // selectEncryption returns the policy of a new object, and the bucket's default if the policy depends on that.
-func selectEncryption(backend Backend, request *exchange.Request) (policy datakey.Policy, bucketDefault *datakey.Policy, err error) {
+func selectEncryption(
+	backend Backend, request *exchange.Request,
+) (policy datakey.Policy, bucketDefault *datakey.Policy, err error) {
 	headers := request.Encryption
 	if headers.IsExplicit() {
 		return headers.ResolvePolicy(datakey.Policy{}), nil, nil
@@ -21,7 +23,9 @@ func selectEncryption(backend Backend, request *exchange.Request) (policy datake
 }
 
 // createDataKey is selectEncryption with a new key, which is nil for an unencrypted object.
-func createDataKey(backend Backend, request *exchange.Request) (key *datakey.Key, bucketDefault *datakey.Policy, err error) {
+func createDataKey(
+	backend Backend, request *exchange.Request,
+) (key *datakey.Key, bucketDefault *datakey.Policy, err error) {
 	policy, bucketDefault, err := selectEncryption(backend, request)
 	if err == nil {
 		key, err = request.Encryption.CreateKey(request.Context, policy)

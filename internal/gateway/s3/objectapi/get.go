@@ -80,7 +80,8 @@ func (handler Handler) GetObject(request *exchange.Request, response *exchange.R
 	if err != nil {
 		return read.annotateError(handler.serveIfGenerated(request, response, err))
 	}
-	if read.writeObjectHeader(); download == nil {
+	read.writeObjectHeader()
+	if download == nil {
 		return nil
 	}
 	defer download.Body.Close()
@@ -93,7 +94,8 @@ func (handler Handler) GetObject(request *exchange.Request, response *exchange.R
 
 func (read *readCall) buildRequest() object.GetRequest {
 	lookup := object.GetRequest{
-		Bucket: read.request.Bucket, Key: read.request.Key, VersionID: read.versionID, Range: read.byteRange, Check: read.checkVersion, SelectRange: read.selectRange,
+		Bucket: read.request.Bucket, Key: read.request.Key, VersionID: read.versionID, Range: read.byteRange,
+		Check: read.checkVersion, SelectRange: read.selectRange,
 	}
 	addKeyChecks(read.request, &lookup, read.request.Encryption)
 	if read.partNumber > 0 {
@@ -200,9 +202,14 @@ func (read *readCall) writeObjectHeader() {
 	if read.partNumber > 0 && version.PartCount > 0 {
 		read.response.SetHeader("x-amz-mp-parts-count", strconv.Itoa(version.PartCount))
 	}
-	if isChecksumMode := strings.EqualFold(read.request.Header.Get("X-Amz-Checksum-Mode"), "ENABLED"); isChecksumMode && read.partNumber > 0 {
+	if isChecksumMode := strings.EqualFold(
+		read.request.Header.Get("X-Amz-Checksum-Mode"),
+		"ENABLED",
+	); isChecksumMode &&
+		read.partNumber > 0 {
 		setObjectChecksumHeaders(read.response, version, read.part.Checksum)
-	} else if isChecksumMode && read.byteRange == nil {
+	} else if isChecksumMode &&
+		read.byteRange == nil {
 		setObjectChecksumHeaders(read.response, version, version.Checksum)
 	}
 	if read.byteRange == nil {

@@ -26,10 +26,14 @@ type Backend interface {
 	// ReplaceAttributes copies an object onto itself without moving data, or fails with metadata.ErrHasHistory.
 	ReplaceAttributes(ctx context.Context, request object.PutRequest) (metadata.Object, error)
 	// ChangeAttribute returns the ID of the changed version, or "" in an unversioned bucket.
-	ChangeAttribute(ctx context.Context, bucket, key string, versionID metadata.VersionID, change metadata.AttributeChange) (metadata.VersionID, error)
+	ChangeAttribute(
+		ctx context.Context, bucket, key string, versionID metadata.VersionID, change metadata.AttributeChange,
+	) (metadata.VersionID, error)
 	HeadObject(ctx context.Context, bucket, key string, versionID metadata.VersionID) (metadata.Object, error)
 	// HeadObjectParts is HeadObject with the selected parts of a multipart version. They are numbered from 1 without gaps.
-	HeadObjectParts(ctx context.Context, bucket, key string, versionID metadata.VersionID, selection metadata.PartSelection) (metadata.Object, []metadata.Part, error)
+	HeadObjectParts(
+		ctx context.Context, bucket, key string, versionID metadata.VersionID, selection metadata.PartSelection,
+	) (metadata.Object, []metadata.Part, error)
 	// GetObject has fetched the first data when it returns. It calls Check before it resolves Range.
 	GetObject(ctx context.Context, request object.GetRequest) (*object.Download, error)
 	// DeleteObjects returns one result per target. Deleting a missing key or version succeeds.
@@ -40,7 +44,9 @@ type Backend interface {
 	// UploadPart treats body as PutObject does.
 	UploadPart(ctx context.Context, address object.UploadAddress, number int, body object.Body) (metadata.Part, error)
 	// CompleteUpload takes parts in ascending order with unquoted ETags. Repeating a successful call succeeds.
-	CompleteUpload(ctx context.Context, address object.UploadAddress, completion metadata.Completion) (metadata.Object, error)
+	CompleteUpload(
+		ctx context.Context, address object.UploadAddress, completion metadata.Completion,
+	) (metadata.Object, error)
 	AbortUpload(ctx context.Context, address object.UploadAddress) error
 	ListParts(ctx context.Context, address object.UploadAddress, afterNumber, limit int) (metadata.PartPage, error)
 }

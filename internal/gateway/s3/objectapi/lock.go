@@ -49,17 +49,27 @@ func (document retentionDocument) parseRetention(now time.Time, code apierror.Co
 			document.RetainUntilDate, exchange.MaxRetentionYears, document.Mode)
 	}
 	// Without the truncation, a client could not extend the retention to the time that it has read.
-	return bucketmeta.Retention{Mode: document.Mode, RetainUntil: retainUntil.Truncate(time.Millisecond)}, cmp.Or(exchange.ValidateRetentionMode(document.Mode, code), err)
+	return bucketmeta.Retention{
+			Mode:        document.Mode,
+			RetainUntil: retainUntil.Truncate(time.Millisecond),
+		}, cmp.Or(
+			exchange.ValidateRetentionMode(document.Mode, code),
+			err,
+		)
 }
 
 // parseLockHeaders sets the retention and the legal hold of attributes.
 func parseLockHeaders(header http.Header, now time.Time, attributes *metadata.Attributes) (err error) {
-	if attributes.LegalHold = metadata.LegalHold(header.Get(exchange.LegalHoldHeader)); attributes.LegalHold != "" {
+	attributes.LegalHold = metadata.LegalHold(header.Get(exchange.LegalHoldHeader))
+	if attributes.LegalHold != "" {
 		if err := validateLegalHold(attributes.LegalHold, apierror.InvalidArgument); err != nil {
 			return err
 		}
 	}
-	retention := retentionDocument{Mode: bucketmeta.RetentionMode(header.Get(exchange.LockModeHeader)), RetainUntilDate: header.Get(exchange.RetainUntilHeader)}
+	retention := retentionDocument{
+		Mode:            bucketmeta.RetentionMode(header.Get(exchange.LockModeHeader)),
+		RetainUntilDate: header.Get(exchange.RetainUntilHeader),
+	}
 	attributes.Retention, err = retention.parseRetention(now, apierror.InvalidArgument)
 	return err
 }
@@ -77,7 +87,9 @@ func setLockHeaders(response *exchange.Response, attributes metadata.Attributes)
 // newMissingLockError returns the error for a version without the retention or legal hold that a client asks for.
 func newMissingLockError(backend Backend, request *exchange.Request, name string) error {
 	configuration, err := backend.GetConfiguration(request.Context, request.Bucket)
-	return cmp.Or(err, configuration.ObjectLock.RequireEnabled(), apierror.NoSuchObjectLockConfiguration.Errorf("the version has no %s", name))
+	return cmp.Or(err, configuration.ObjectLock.RequireEnabled(), apierror.NoSuchObjectLockConfiguration.Errorf(
+		"the version has no %s",
+		name))
 }
 
 // GetObjectRetention serves the S3 operation of that name.
@@ -90,7 +102,10 @@ func (handler Handler) GetObjectRetention(request *exchange.Request, response *e
 	if retention.Mode == "" {
 		return newMissingLockError(handler.backend, request, "retention")
 	}
-	return response.WriteResult("Retention", retentionDocument{Mode: retention.Mode, RetainUntilDate: retention.RetainUntil.UTC().Format(retentionTimeFormat)})
+	return response.WriteResult(
+		"Retention",
+		retentionDocument{Mode: retention.Mode, RetainUntilDate: retention.RetainUntil.UTC().Format(retentionTimeFormat)},
+	)
 }
 
 // PutObjectRetention serves the S3 operation of that name.
@@ -106,7 +121,13 @@ func (handler Handler) PutObjectRetention(request *exchange.Request, response *e
 	if err != nil {
 		return err
 	}
-	return changeAttribute(handler.backend, request, response, metadata.RetentionAttribute, metadata.Attributes{Retention: retention})
+	return changeAttribute(
+		handler.backend,
+		request,
+		response,
+		metadata.RetentionAttribute,
+		metadata.Attributes{Retention: retention},
+	)
 }
 
 type legalHoldDocument struct {
@@ -143,5 +164,11 @@ func (handler Handler) PutObjectLegalHold(request *exchange.Request, response *e
 	} else if err := request.RequireRight(access.SetRetention); err != nil {
 		return err
 	}
-	return changeAttribute(handler.backend, request, response, metadata.LegalHoldAttribute, metadata.Attributes{LegalHold: input.Status})
+	return changeAttribute(
+		handler.backend,
+		request,
+		response,
+		metadata.LegalHoldAttribute,
+		metadata.Attributes{LegalHold: input.Status},
+	)
 }

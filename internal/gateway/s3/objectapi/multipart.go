@@ -51,7 +51,10 @@ func (handler UploadHandler) CreateMultipartUpload(request *exchange.Request, re
 		response.SetHeader(exchange.ChecksumAlgorithmHeader, scheme.Algorithm)
 		response.SetHeader(exchange.ChecksumTypeHeader, string(scheme.Type))
 	}
-	return response.WriteResult("InitiateMultipartUploadResult", uploadFields{request.Bucket, xmldoc.Text(request.Key), upload.ID.String()})
+	return response.WriteResult(
+		"InitiateMultipartUploadResult",
+		uploadFields{request.Bucket, xmldoc.Text(request.Key), upload.ID.String()},
+	)
 }
 
 func validatePartNumber(number int) error {
@@ -77,7 +80,9 @@ type partTarget struct {
 }
 
 // fetchPartTarget fails for an unknown upload before any data is read.
-func fetchPartTarget(backend Backend, request *exchange.Request, response *exchange.Response) (target partTarget, err error) {
+func fetchPartTarget(
+	backend Backend, request *exchange.Request, response *exchange.Response,
+) (target partTarget, err error) {
 	if target.number, err = parsePartNumber(request); err != nil {
 		return target, err
 	}
@@ -107,7 +112,8 @@ func (handler UploadHandler) UploadPart(request *exchange.Request, response *exc
 	if algorithm := body.GetChecksum().Algorithm; algorithm == "" {
 		body = body.AddChecksum(target.checksumAlgorithm)
 	} else if target.checksumAlgorithm != "" && algorithm != target.checksumAlgorithm {
-		return apierror.InvalidRequest.Errorf("the part has a %s checksum, but the upload has checksum algorithm %s", algorithm, target.checksumAlgorithm)
+		return apierror.InvalidRequest.Errorf(
+			"the part has a %s checksum, but the upload has checksum algorithm %s", algorithm, target.checksumAlgorithm)
 	}
 	body.DataKey = target.dataKey
 	part, err := uploadWithinQuota(handler.backend, request, target, body)
@@ -175,14 +181,22 @@ func (handler UploadHandler) ListParts(request *exchange.Request, response *exch
 	result.IsTruncated = page.IsTruncated && result.MaxParts > 0
 	result.ChecksumAlgorithm, result.ChecksumType = page.ChecksumScheme.Algorithm, page.ChecksumScheme.Type
 	for _, part := range page.Parts {
-		entry := partEntry{part.Number, xmldoc.FormatTimestamp(part.ModifiedAt), exchange.FormatETagElement(part.ETag), part.Size, newChecksumElement(part.Checksum)}
+		entry := partEntry{
+			part.Number,
+			xmldoc.FormatTimestamp(part.ModifiedAt),
+			exchange.FormatETagElement(part.ETag),
+			part.Size,
+			newChecksumElement(part.Checksum),
+		}
 		result.Parts, result.NextPartNumberMarker = append(result.Parts, entry), part.Number
 	}
 	return response.WriteResult("ListPartsResult", result)
 }
 
 // uploadWithinQuota is the only caller of Backend.UploadPart. The completion adds no bytes, and needs no check.
-func uploadWithinQuota(backend Backend, request *exchange.Request, target partTarget, body object.Body) (metadata.Part, error) {
+func uploadWithinQuota(
+	backend Backend, request *exchange.Request, target partTarget, body object.Body,
+) (metadata.Part, error) {
 	if err := request.Caller.CheckQuota(request.Context, body.Size); err != nil {
 		return metadata.Part{}, err
 	}

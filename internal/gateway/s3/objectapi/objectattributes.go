@@ -37,8 +37,10 @@ type objectAttributesResult struct {
 func parseAttributeNames(header http.Header) (isSelected map[string]bool, err error) {
 	isSelected = map[string]bool{}
 	for name := range strings.SplitSeq(strings.Join(header.Values(exchange.AttributeNamesHeader), ","), ",") {
-		if name = strings.TrimSpace(name); !slices.Contains(attributeNames, name) {
-			return nil, apierror.InvalidArgument.Errorf("%q in %s is not one of %q", name, exchange.AttributeNamesHeader, attributeNames)
+		name = strings.TrimSpace(name)
+		if !slices.Contains(attributeNames, name) {
+			return nil, apierror.InvalidArgument.Errorf(
+				"%q in %s is not one of %q", name, exchange.AttributeNamesHeader, attributeNames)
 		}
 		isSelected[name] = true
 	}
@@ -90,7 +92,11 @@ func (handler Handler) GetObjectAttributes(request *exchange.Request, response *
 
 // admitPartSelection returns the parts that the request selects, once the request has the memory for them.
 func admitPartSelection(request *exchange.Request) (metadata.PartSelection, error) {
-	limit, limitErr := exchange.ParseCount(exchange.MaxPartsHeader, request.Header.Get(exchange.MaxPartsHeader), exchange.MaxPageSize)
+	limit, limitErr := exchange.ParseCount(
+		exchange.MaxPartsHeader,
+		request.Header.Get(exchange.MaxPartsHeader),
+		exchange.MaxPageSize,
+	)
 	marker, markerErr := exchange.ParseCount(exchange.PartMarkerHeader, request.Header.Get(exchange.PartMarkerHeader), 0)
 	selection := metadata.PartSelection{AfterNumber: marker, Limit: min(limit, exchange.MaxPageSize)}
 	if err := cmp.Or(limitErr, markerErr); err != nil {
@@ -99,8 +105,14 @@ func admitPartSelection(request *exchange.Request) (metadata.PartSelection, erro
 	return selection, request.AcquireListingMemory(selection.Limit)
 }
 
-func newObjectPartsResult(version metadata.Object, selection metadata.PartSelection, parts []metadata.Part) *objectPartsResult {
-	result := &objectPartsResult{PartsCount: version.PartCount, PartNumberMarker: selection.AfterNumber, MaxParts: selection.Limit}
+func newObjectPartsResult(
+	version metadata.Object, selection metadata.PartSelection, parts []metadata.Part,
+) *objectPartsResult {
+	result := &objectPartsResult{
+		PartsCount:       version.PartCount,
+		PartNumberMarker: selection.AfterNumber,
+		MaxParts:         selection.Limit,
+	}
 	for _, part := range parts {
 		result.Parts = append(result.Parts, objectPartEntry{part.Number, part.Size, newChecksumElement(part.Checksum)})
 		result.NextPartNumberMarker, result.IsTruncated = part.Number, part.Number < version.PartCount

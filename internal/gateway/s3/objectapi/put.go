@@ -38,7 +38,9 @@ func (handler Handler) PutObject(request *exchange.Request, response *exchange.R
 }
 
 // storeObject writes an object, and sets the response headers that describe it.
-func storeObject(backend Backend, request *exchange.Request, response *exchange.Response, write object.PutRequest) (metadata.Object, error) {
+func storeObject(
+	backend Backend, request *exchange.Request, response *exchange.Response, write object.PutRequest,
+) (metadata.Object, error) {
 	if write.Body.GetChecksum().Algorithm == "" {
 		write.Body = write.Body.AddChecksum(getChecksumAlgorithm(request.Header))
 	}
@@ -76,9 +78,14 @@ func (handler Handler) PostObject(request *exchange.Request, response *exchange.
 	return writeFormResult(request, response, form.Fields, version)
 }
 
-func writeFormResult(request *exchange.Request, response *exchange.Response, fields map[string]string, version metadata.Object) error {
+func writeFormResult(
+	request *exchange.Request, response *exchange.Response, fields map[string]string, version metadata.Object,
+) error {
 	etag := exchange.QuoteETag(version.ETag)
-	if target, err := url.Parse(cmp.Or(fields["success_action_redirect"], fields["redirect"])); err == nil && target.IsAbs() {
+	if target, err := url.Parse(
+		cmp.Or(fields["success_action_redirect"], fields["redirect"]),
+	); err == nil &&
+		target.IsAbs() {
 		outcome := "bucket=" + request.Bucket + "&key=" + url.QueryEscape(request.Key) + "&etag=" + url.QueryEscape(etag)
 		target.RawQuery = strings.TrimPrefix(target.RawQuery+"&"+outcome, "&")
 		response.SetHeader("Location", target.String())

@@ -15,7 +15,14 @@ import (
 func setVersionHeaders(response *exchange.Response, version metadata.Object) {
 	response.SetVersionID(version.VersionID)
 	if expiry := version.Expiry; !expiry.Time.IsZero() {
-		response.SetHeader("x-amz-expiration", fmt.Sprintf(`expiry-date="%s", rule-id="%s"`, expiry.Time.UTC().Format(http.TimeFormat), url.PathEscape(expiry.RuleID)))
+		response.SetHeader(
+			"x-amz-expiration",
+			fmt.Sprintf(
+				`expiry-date="%s", rule-id="%s"`,
+				expiry.Time.UTC().Format(http.TimeFormat),
+				url.PathEscape(expiry.RuleID),
+			),
+		)
 	}
 }
 
@@ -32,7 +39,9 @@ func annotateDeleteMarker(response *exchange.Response, err error) error {
 	return err
 }
 
-func lookUpVersion(backend Backend, request *exchange.Request, id metadata.VersionID, selection metadata.PartSelection) (metadata.Object, []metadata.Part, error) {
+func lookUpVersion(
+	backend Backend, request *exchange.Request, id metadata.VersionID, selection metadata.PartSelection,
+) (metadata.Object, []metadata.Part, error) {
 	if selection.Limit > 0 {
 		return backend.HeadObjectParts(request.Context, request.Bucket, request.Key, id, selection)
 	}
@@ -46,7 +55,9 @@ func fetchVersion(backend Backend, request *exchange.Request, response *exchange
 	return version, err
 }
 
-func fetchVersionWithParts(backend Backend, request *exchange.Request, response *exchange.Response, selection metadata.PartSelection) (metadata.Object, []metadata.Part, error) {
+func fetchVersionWithParts(
+	backend Backend, request *exchange.Request, response *exchange.Response, selection metadata.PartSelection,
+) (metadata.Object, []metadata.Part, error) {
 	id, err := exchange.ParseVersionParameter(request.Query)
 	if err != nil {
 		return metadata.Object{}, nil, err
@@ -59,7 +70,10 @@ func fetchVersionWithParts(backend Backend, request *exchange.Request, response 
 }
 
 // changeAttribute changes the version that the request selects, and sets its ID in the response.
-func changeAttribute(backend Backend, request *exchange.Request, response *exchange.Response, field metadata.AttributeField, values metadata.Attributes) error {
+func changeAttribute(
+	backend Backend, request *exchange.Request, response *exchange.Response, field metadata.AttributeField,
+	values metadata.Attributes,
+) error {
 	id, err := exchange.ParseVersionParameter(request.Query)
 	if err != nil {
 		return err
@@ -91,7 +105,9 @@ func (handler Handler) PutObjectTagging(request *exchange.Request, response *exc
 
 // DeleteObjectTagging serves the S3 operation of that name.
 func (handler Handler) DeleteObjectTagging(request *exchange.Request, response *exchange.Response) error {
-	return response.WriteNoContent(changeAttribute(handler.backend, request, response, metadata.TagsAttribute, metadata.Attributes{}))
+	return response.WriteNoContent(
+		changeAttribute(handler.backend, request, response, metadata.TagsAttribute, metadata.Attributes{}),
+	)
 }
 
 // GetObjectACL serves the S3 operation of that name.

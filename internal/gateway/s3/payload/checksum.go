@@ -41,7 +41,8 @@ func parseBodyChecksum(header http.Header) (sum metadata.Checksum, isTrailing bo
 		return sum, false, err
 	}
 	trailerName := strings.ToLower(strings.Join(header.Values("X-Amz-Trailer"), ","))
-	if isTrailing = trailerName != ""; isTrailing {
+	isTrailing = trailerName != ""
+	if isTrailing {
 		if sum.Algorithm != "" {
 			return sum, false, newMultipleChecksumsError()
 		}
@@ -51,14 +52,16 @@ func parseBodyChecksum(header http.Header) (sum metadata.Checksum, isTrailing bo
 		}
 	}
 	if declared := header.Get("X-Amz-Sdk-Checksum-Algorithm"); declared != "" && sum.Algorithm == "" {
-		return sum, false, apierror.InvalidRequest.Errorf("x-amz-sdk-checksum-algorithm is %q, but no header or trailer has a checksum", declared)
+		return sum, false, apierror.InvalidRequest.Errorf(
+			"x-amz-sdk-checksum-algorithm is %q, but no header or trailer has a checksum", declared)
 	}
 	return sum, isTrailing, nil
 }
 
 func compareChecksum(expected metadata.Checksum, computed string) error {
 	if expected.Value != computed {
-		return apierror.BadDigest.Errorf("the %s checksum is %s, but the request declares %q", expected.Algorithm, computed, expected.Value)
+		return apierror.BadDigest.Errorf(
+			"the %s checksum is %s, but the request declares %q", expected.Algorithm, computed, expected.Value)
 	}
 	return nil
 }

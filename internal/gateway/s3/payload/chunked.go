@@ -111,7 +111,8 @@ func (decoder *chunkDecoder) readLine() (string, error) {
 	}
 	text, isTerminated := strings.CutSuffix(string(line), "\r\n")
 	if !isTerminated {
-		return "", apierror.InvalidRequest.Errorf("a line of chunk framing does not end with CRLF within %d bytes", maxFramingSize)
+		return "", apierror.InvalidRequest.Errorf(
+			"a line of chunk framing does not end with CRLF within %d bytes", maxFramingSize)
 	}
 	return text, nil
 }
@@ -161,7 +162,8 @@ func (decoder *chunkDecoder) readTrailer() error {
 // takeField removes the first line, which must start with prefix in any letter case, and returns its value.
 func takeField(lines []string, prefix string) (value string, remainingLines []string, err error) {
 	if len(lines) == 0 || len(lines[0]) < len(prefix) || !strings.EqualFold(lines[0][:len(prefix)], prefix) {
-		return "", nil, apierror.MalformedTrailer.Errorf("the trailer has no line that starts with %q at the expected position", prefix)
+		return "", nil, apierror.MalformedTrailer.Errorf(
+			"the trailer has no line that starts with %q at the expected position", prefix)
 	}
 	return strings.TrimSpace(lines[0][len(prefix):]), lines[1:], nil
 }

@@ -72,7 +72,8 @@ func NewReader(source Source) (*Reader, error) {
 	}
 	mode, isStreaming := streamingModes[source.Signature.PayloadHash]
 	if isTrailing && !mode.hasTrailer {
-		return nil, apierror.InvalidRequest.Errorf("x-amz-trailer is set, but payload mode %q has no trailer", source.Signature.PayloadHash)
+		return nil, apierror.InvalidRequest.Errorf(
+			"x-amz-trailer is set, but payload mode %q has no trailer", source.Signature.PayloadHash)
 	}
 	if isStreaming {
 		return reader, reader.configureChunked(source, mode, isTrailing)
@@ -83,7 +84,8 @@ func NewReader(source Source) (*Reader, error) {
 func (reader *Reader) configureChunked(source Source, mode streamingMode, isTrailing bool) error {
 	sizeText := source.Header.Get(decodedLengthHeader)
 	if sizeText == "" {
-		return apierror.MissingContentLength.Errorf("payload mode %s needs x-amz-decoded-content-length", source.Signature.PayloadHash)
+		return apierror.MissingContentLength.Errorf(
+			"payload mode %s needs x-amz-decoded-content-length", source.Signature.PayloadHash)
 	}
 	size, err := strconv.ParseUint(sizeText, 10, 63)
 	if err != nil {
@@ -100,15 +102,20 @@ func (reader *Reader) configureChunked(source Source, mode streamingMode, isTrai
 func (reader *Reader) configureUnframed(source Source) error {
 	payloadHash := source.Signature.PayloadHash
 	// A different decoded length means that the body has framing, which would be stored as data.
-	if sizeText := source.Header.Get(decodedLengthHeader); sizeText != "" && sizeText != strconv.FormatInt(reader.size, 10) {
-		return apierror.InvalidRequest.Errorf("x-amz-decoded-content-length differs from Content-Length, but %q is not a streaming payload mode", payloadHash)
+	if sizeText := source.Header.Get(
+		decodedLengthHeader,
+	); sizeText != "" &&
+		sizeText != strconv.FormatInt(reader.size, 10) {
+		return apierror.InvalidRequest.Errorf(
+			"x-amz-decoded-content-length differs from Content-Length, but %q is not a streaming payload mode", payloadHash)
 	}
 	if payloadHash == sigv4.UnsignedPayload {
 		return nil
 	}
 	digest, err := hex.DecodeString(payloadHash)
 	if err != nil || len(digest) != sha256.Size {
-		return apierror.InvalidArgument.Errorf("x-amz-content-sha256 %q is neither a SHA-256 digest nor a supported payload mode", payloadHash)
+		return apierror.InvalidArgument.Errorf(
+			"x-amz-content-sha256 %q is neither a SHA-256 digest nor a supported payload mode", payloadHash)
 	}
 	reader.contentHash, reader.expectedDigest = sha256.New(), digest
 	return nil
@@ -132,7 +139,8 @@ func (reader *Reader) Read(buffer []byte) (int, error) {
 	if err == nil {
 		return count, nil
 	}
-	if reader.err = reader.verifyEnd(err); reader.err != nil {
+	reader.err = reader.verifyEnd(err)
+	if reader.err != nil {
 		return 0, reader.err
 	}
 	reader.err = io.EOF
@@ -141,7 +149,8 @@ func (reader *Reader) Read(buffer []byte) (int, error) {
 
 func (reader *Reader) readSource(buffer []byte) (int, error) {
 	count, err := reader.source.Read(buffer)
-	if reader.readSize += int64(count); reader.size != UnknownSize && reader.readSize > reader.size {
+	reader.readSize += int64(count)
+	if reader.size != UnknownSize && reader.readSize > reader.size {
 		return 0, apierror.IncompleteBody.Errorf("the body is longer than its declared size of %d bytes", reader.size)
 	}
 	if reader.contentHash != nil {
@@ -164,7 +173,8 @@ func (reader *Reader) verifyEnd(sourceErr error) error {
 	case !errors.Is(sourceErr, io.EOF):
 		return apierror.IncompleteBody.Errorf("reading the body failed after %d bytes: %v", reader.readSize, sourceErr)
 	case reader.readSize < reader.size:
-		return apierror.IncompleteBody.Errorf("the body has %d bytes, but its declared size is %d", reader.readSize, reader.size)
+		return apierror.IncompleteBody.Errorf(
+			"the body has %d bytes, but its declared size is %d", reader.readSize, reader.size)
 	case reader.contentHash != nil && !bytes.Equal(reader.contentHash.Sum(nil), reader.expectedDigest):
 		return apierror.ContentSHA256Mismatch.Errorf("the SHA-256 digest of the body is %x, but x-amz-content-sha256 is %x",
 			reader.contentHash.Sum(nil), reader.expectedDigest)

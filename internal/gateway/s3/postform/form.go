@@ -37,7 +37,8 @@ func ParseForm(body io.Reader, contentLength int64, boundary string) (*Form, err
 		name := strings.ToLower(part.FormName())
 		if name == "file" {
 			source.hasReachedFile = true
-			if form.FileSize = contentLength - source.byteCount - int64(len("\r\n--"+boundary+"--\r\n")); form.FileSize < 0 {
+			form.FileSize = contentLength - source.byteCount - int64(len("\r\n--"+boundary+"--\r\n"))
+			if form.FileSize < 0 {
 				return nil, newFormError(io.ErrUnexpectedEOF)
 			}
 			form.File = &fileReader{part, form.FileSize}
@@ -62,7 +63,8 @@ func newFormError(cause error) error {
 	if errors.Is(cause, os.ErrDeadlineExceeded) {
 		return apierror.RequestTimeout.Errorf("reading the fields of the form timed out")
 	}
-	return apierror.MalformedPOSTRequest.Errorf("the body is not multipart/form-data with a final field named file: %v", cause)
+	return apierror.MalformedPOSTRequest.Errorf(
+		"the body is not multipart/form-data with a final field named file: %v", cause)
 }
 
 // fieldReader yields one byte at a time until the file is reached, so that the parser reads nothing ahead and
@@ -92,8 +94,10 @@ type fileReader struct {
 
 func (reader *fileReader) Read(buffer []byte) (int, error) {
 	count, err := reader.part.Read(buffer)
-	if reader.unreadBytes -= int64(count); reader.unreadBytes < 0 || errors.Is(err, io.EOF) && reader.unreadBytes > 0 {
-		return 0, apierror.MalformedPOSTRequest.Errorf("the file must be the last field, followed by exactly the closing boundary and a line break")
+	reader.unreadBytes -= int64(count)
+	if reader.unreadBytes < 0 || errors.Is(err, io.EOF) && reader.unreadBytes > 0 {
+		return 0, apierror.MalformedPOSTRequest.Errorf(
+			"the file must be the last field, followed by exactly the closing boundary and a line break")
 	}
 	return count, err
 }

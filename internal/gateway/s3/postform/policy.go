@@ -40,7 +40,8 @@ func parsePolicy(encoded string) (parsed policy, err error) {
 	var hasExpiration bool
 	parsed.expiresAt, hasExpiration = timestamp.ParseTime(expiration)
 	if !hasExpiration || !hasConditions || len(members) != 2 {
-		return parsed, apierror.InvalidPolicyDocument.Errorf(`the policy must consist of an ISO 8601 "expiration" and a list of "conditions"`)
+		return parsed, apierror.InvalidPolicyDocument.Errorf(
+			`the policy must consist of an ISO 8601 "expiration" and a list of "conditions"`)
 	}
 	for _, condition := range conditions {
 		if !parsed.addCondition(condition) {
@@ -61,7 +62,8 @@ func (policy *policy) addCondition(condition any) (isValid bool) {
 		return false
 	}
 	operator, _ := terms[0].(string)
-	if operator = strings.ToLower(operator); operator == "content-length-range" {
+	operator = strings.ToLower(operator)
+	if operator == "content-length-range" {
 		minimum, hasMinimum := terms[1].(float64)
 		maximum, hasMaximum := terms[2].(float64)
 		policy.sizeRanges = append(policy.sizeRanges, [2]float64{minimum, maximum})
@@ -80,7 +82,10 @@ func (condition fieldCondition) matchValue(value string) bool {
 		return value == condition.value
 	case condition.name == "content-type":
 		// Browsers use the last type of a list, so each one must match.
-		return !slices.ContainsFunc(strings.Split(value, ","), func(item string) bool { return !strings.HasPrefix(strings.TrimSpace(item), condition.value) })
+		return !slices.ContainsFunc(
+			strings.Split(value, ","),
+			func(item string) bool { return !strings.HasPrefix(strings.TrimSpace(item), condition.value) },
+		)
 	default:
 		return strings.HasPrefix(value, condition.value)
 	}
@@ -103,16 +108,21 @@ func (form *Form) CheckPolicy(bucket string, now time.Time) error {
 		}
 	}
 	for name := range fields {
-		isCovered := slices.ContainsFunc(policy.conditions, func(condition fieldCondition) bool { return condition.name == name })
+		isCovered := slices.ContainsFunc(
+			policy.conditions,
+			func(condition fieldCondition) bool { return condition.name == name },
+		)
 		if !isCovered && !slices.Contains(exemptFields, name) && !strings.HasPrefix(name, ignoredFieldPrefix) {
 			return apierror.AccessDenied.Errorf("the policy has no condition for field %s", name)
 		}
 	}
 	for _, sizeRange := range policy.sizeRanges {
 		if size := float64(form.FileSize); size < sizeRange[0] {
-			return apierror.EntityTooSmall.Errorf("the file has %.0f bytes, below the policy's minimum of %.0f", size, sizeRange[0])
+			return apierror.EntityTooSmall.Errorf(
+				"the file has %.0f bytes, below the policy's minimum of %.0f", size, sizeRange[0])
 		} else if size > sizeRange[1] {
-			return apierror.EntityTooLarge.Errorf("the file has %.0f bytes, above the policy's maximum of %.0f", size, sizeRange[1])
+			return apierror.EntityTooLarge.Errorf(
+				"the file has %.0f bytes, above the policy's maximum of %.0f", size, sizeRange[1])
 		}
 	}
 	return nil

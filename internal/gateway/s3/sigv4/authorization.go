@@ -45,7 +45,8 @@ func parseAuthorization(request *http.Request, query url.Values, now time.Time) 
 	hasHeader, isPresigned := request.Header.Get("Authorization") != "", query.Has("X-Amz-Algorithm")
 	switch {
 	case hasHeader && isPresigned:
-		return authorization{}, apierror.InvalidArgument.Errorf("the Authorization header and X-Amz-Algorithm are mutually exclusive")
+		return authorization{}, apierror.InvalidArgument.Errorf(
+			"the Authorization header and X-Amz-Algorithm are mutually exclusive")
 	case hasHeader:
 		return parseHeaderAuthorization(request.Header, now)
 	case isPresigned:
@@ -79,7 +80,11 @@ func parseHeaderAuthorization(header http.Header, now time.Time) (authorization,
 	if !hasTime {
 		return claims, newMissingDateError()
 	}
-	if err := claims.parseFields(fields["Credential"], fields["SignedHeaders"], apierror.AuthorizationHeaderMalformed); err != nil {
+	if err := claims.parseFields(
+		fields["Credential"],
+		fields["SignedHeaders"],
+		apierror.AuthorizationHeaderMalformed,
+	); err != nil {
 		return claims, err
 	}
 	if claims.payloadHash == "" {
@@ -119,7 +124,8 @@ func parseQueryAuthorization(query url.Values, header http.Header, now time.Time
 	expirySeconds, err := strconv.ParseUint(query.Get("X-Amz-Expires"), 10, 32)
 	expiry := time.Duration(expirySeconds) * time.Second
 	if err != nil || expiry > maxExpiry {
-		return claims, malformed.Errorf("X-Amz-Expires %q is not an integer from 0 to %.0f", query.Get("X-Amz-Expires"), maxExpiry.Seconds())
+		return claims, malformed.Errorf(
+			"X-Amz-Expires %q is not an integer from 0 to %.0f", query.Get("X-Amz-Expires"), maxExpiry.Seconds())
 	}
 	if err := claims.parseFields(query.Get("X-Amz-Credential"), query.Get("X-Amz-SignedHeaders"), malformed); err != nil {
 		return claims, err
@@ -136,7 +142,8 @@ func parseQueryAuthorization(query url.Values, header http.Header, now time.Time
 func (claims *authorization) parseFields(credential, signedHeaders string, malformed apierror.Code) error {
 	parts := strings.Split(credential, "/")
 	if len(parts) != 5 || parts[0] == "" || parts[3] != "s3" || parts[4] != "aws4_request" {
-		return malformed.Errorf("credential %q does not have the format ACCESS_KEY/YYYYMMDD/REGION/s3/aws4_request", credential)
+		return malformed.Errorf(
+			"credential %q does not have the format ACCESS_KEY/YYYYMMDD/REGION/s3/aws4_request", credential)
 	}
 	if date := claims.signedAt.Format(dateFormat); parts[1] != date {
 		return malformed.Errorf("credential date %q differs from request date %s", parts[1], date)

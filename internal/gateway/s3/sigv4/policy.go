@@ -25,9 +25,11 @@ func VerifyPolicy(fields map[string]string, keys KeyStore) (*Signature, error) {
 	case accessKey == "" && claimed == "" && fields["policy"] == "":
 		return nil, newAnonymousError()
 	case accessKey == "" || claimed == "" || fields["policy"] == "":
-		return nil, apierror.InvalidArgument.Errorf("the form needs the fields policy, x-amz-algorithm, x-amz-credential and x-amz-signature")
+		return nil, apierror.InvalidArgument.Errorf(
+			"the form needs the fields policy, x-amz-algorithm, x-amz-credential and x-amz-signature")
 	case isVersion4 && (fields["x-amz-algorithm"] != algorithm || !strings.HasSuffix(scope, "/s3/aws4_request")):
-		return nil, apierror.InvalidArgument.Errorf("the form needs algorithm %s and a credential that ends in /s3/aws4_request", algorithm)
+		return nil, apierror.InvalidArgument.Errorf(
+			"the form needs algorithm %s and a credential that ends in /s3/aws4_request", algorithm)
 	}
 	secretKey, err := getSecretKey(keys, accessKey)
 	if err != nil {
@@ -43,7 +45,8 @@ func VerifyPolicy(fields map[string]string, keys KeyStore) (*Signature, error) {
 		expected = hex.EncodeToString(signPolicy(sha256.New, keyCredential{secretKey, scope}.deriveSigningKey()))
 	}
 	if !hmac.Equal([]byte(expected), []byte(claimed)) {
-		return nil, apierror.SignatureDoesNotMatch.Errorf("the policy signature does not match; check the secret key of access key %q", accessKey)
+		return nil, apierror.SignatureDoesNotMatch.Errorf(
+			"the policy signature does not match; check the secret key of access key %q", accessKey)
 	}
 	return &Signature{AccessKey: accessKey, PayloadHash: UnsignedPayload}, nil
 }

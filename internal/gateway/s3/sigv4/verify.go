@@ -88,7 +88,8 @@ func VerifyRequest(request *http.Request, query url.Values, keys KeyStore, now t
 }
 
 func newMismatchError(accessKey string) error {
-	return apierror.SignatureDoesNotMatch.Errorf("the request signature does not match; check the secret key of access key %q", accessKey)
+	return apierror.SignatureDoesNotMatch.Errorf(
+		"the request signature does not match; check the secret key of access key %q", accessKey)
 }
 
 func getSecretKey(keys KeyStore, accessKey string) (string, error) {
@@ -130,7 +131,13 @@ func (credential keyCredential) deriveSigningKey() []byte {
 
 // VerifyChunk checks the signature of the next chunk, whose data has the given SHA-256 digest.
 func (signature *Signature) VerifyChunk(digest []byte, claimed string) error {
-	if !signature.advanceChain(claimed, algorithm+"-PAYLOAD", signature.previous, emptyDigest, hex.EncodeToString(digest)) {
+	if !signature.advanceChain(
+		claimed,
+		algorithm+"-PAYLOAD",
+		signature.previous,
+		emptyDigest,
+		hex.EncodeToString(digest),
+	) {
 		return apierror.SignatureDoesNotMatch.Errorf("chunk signature %q does not match", claimed)
 	}
 	return nil
@@ -149,7 +156,10 @@ func (signature *Signature) VerifyTrailer(trailer, claimed string) error {
 // makes it the latest signature of the chain.
 func (signature *Signature) advanceChain(claimed, algorithmName string, lines ...string) (isMatch bool) {
 	signature.mac.Reset()
-	_, _ = io.WriteString(signature.mac, algorithmName+"\n"+signature.timestamp+"\n"+signature.scope+"\n"+strings.Join(lines, "\n"))
+	_, _ = io.WriteString(
+		signature.mac,
+		algorithmName+"\n"+signature.timestamp+"\n"+signature.scope+"\n"+strings.Join(lines, "\n"),
+	)
 	if !hmac.Equal(hex.AppendEncode(nil, signature.mac.Sum(nil)), []byte(claimed)) {
 		return false
 	}

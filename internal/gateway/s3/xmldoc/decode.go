@@ -1,6 +1,7 @@
 // Package xmldoc decodes and encodes the XML documents of S3, and bounds their memory.
 //
-// The memory of a decoded document is linear in its size and tag count. A key is never decoded or encoded as another key.
+// The memory of a decoded document is linear in its size and tag count. A key is never decoded or encoded as another
+// key.
 package xmldoc
 
 import (
@@ -31,7 +32,8 @@ func countTags(text []byte) int { return bytes.Count(text, []byte("<")) }
 // Decode ignores namespaces, provided that the field tags of target name none.
 func Decode(document []byte, target any) error {
 	if tagCount := countTags(document); tagCount > maxDocumentTagCount {
-		return apierror.MalformedXML.Errorf("the XML document has %d tags, above the maximum of %d", tagCount, maxDocumentTagCount)
+		return apierror.MalformedXML.Errorf(
+			"the XML document has %d tags, above the maximum of %d", tagCount, maxDocumentTagCount)
 	}
 	decoder := newBoundedDecoder(document)
 	err := decoder.Decode(target)

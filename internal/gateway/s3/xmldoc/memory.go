@@ -33,7 +33,8 @@ type Memory struct {
 // NewMemory returns the budgets for one class of requests.
 func NewMemory() *Memory {
 	return &Memory{
-		received: budget.NewBufferPool(transferMemoryBytes), decoded: budget.NewPool(decodedMemoryBytes), sent: budget.NewBufferPool(transferMemoryBytes),
+		received: budget.NewBufferPool(transferMemoryBytes), decoded: budget.NewPool(decodedMemoryBytes),
+		sent: budget.NewBufferPool(transferMemoryBytes),
 	}
 }
 
@@ -68,7 +69,8 @@ func (account *Account) AcquireDecodedMemory(ctx context.Context, accessKey stri
 	if byteCount <= maxUnchargedBytes {
 		return nil
 	}
-	// The pool serves its newest buffer first. One created after this wait would rank behind those of earlier requests that leave it later.
+	// The pool serves its newest buffer first. One created after this wait would rank behind those of earlier requests
+	// that leave it later.
 	account.responseBuffer = account.memory.sent.NewBuffer(ctx)
 	permits, _ := account.memory.waitPermits.LoadOrStore(accessKey, budget.NewPool(1))
 	permit, err := permits.(*budget.Pool).AcquireBytes(ctx, 1)

@@ -13,8 +13,8 @@ import (
 // MaxConfigurationSize bounds a document whose content is stored.
 const MaxConfigurationSize = 1 << 20
 
-// textSuffix follows the path of an element that has text, attributeSuffix that of one for which HasDataAttribute holds,
-// and repetitionSuffix that of one whose parent has an earlier child of the same name.
+// textSuffix follows the path of an element that has text, attributeSuffix that of one for which HasDataAttribute
+// holds, and repetitionSuffix that of one whose parent has an earlier child of the same name.
 const (
 	textSuffix       = "/#text"
 	attributeSuffix  = "/#attribute"
@@ -28,7 +28,8 @@ func HasDataAttribute(attributes []xml.Attr) bool {
 	})
 }
 
-// iteratePaths yields the path of names of each element in a well-formed document, and once more with each suffix that applies.
+// iteratePaths yields the path of names of each element in a well-formed document, and once more with each suffix that
+// applies.
 func iteratePaths(document []byte) iter.Seq[string] {
 	return func(yield func(string) bool) {
 		decoder := newBoundedDecoder(document)
@@ -46,7 +47,8 @@ func iteratePaths(document []byte) iter.Seq[string] {
 				}
 				names, childNames, isInText = append(names, element.Name.Local), append(childNames, nil), false
 				path := strings.Join(names, "/")
-				if !yield(path) || isRepeated && !yield(path+repetitionSuffix) || HasDataAttribute(element.Attr) && !yield(path+attributeSuffix) {
+				if !yield(path) || isRepeated && !yield(path+repetitionSuffix) ||
+					HasDataAttribute(element.Attr) && !yield(path+attributeSuffix) {
 					return
 				}
 			case xml.CharData:
@@ -65,10 +67,12 @@ func iteratePaths(document []byte) iter.Seq[string] {
 }
 
 // DecodeStrictly is Decode that refuses an element which decoding drops, because target lacks it or
-// holds it only once, and an empty one which decoding gives a value. It finds those by encoding target again, so no field of target may have omitempty.
+// holds it only once, and an empty one which decoding gives a value. It finds those by encoding target again, so no
+// field of target may have omitempty.
 func DecodeStrictly(document []byte, target any) error {
 	if len(document) > MaxConfigurationSize {
-		return apierror.MaxMessageLengthExceeded.Errorf("the XML document is longer than the maximum of %d bytes", MaxConfigurationSize)
+		return apierror.MaxMessageLengthExceeded.Errorf(
+			"the XML document is longer than the maximum of %d bytes", MaxConfigurationSize)
 	}
 	if err := Decode(document, target); err != nil {
 		return err

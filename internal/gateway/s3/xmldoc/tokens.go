@@ -41,7 +41,8 @@ func (source *documentSource) ReadByte() (byte, error) {
 	return source.Reader.ReadByte()
 }
 
-// rootNamesByAlias maps the type names of the AWS SDKs, which some clients send as the root element, to the documented names.
+// rootNamesByAlias maps the type names of the AWS SDKs, which some clients send as the root element, to the documented
+// names.
 var rootNamesByAlias = map[string]string{
 	"CompletedMultipartUpload":     "CompleteMultipartUpload",
 	"BucketLifecycleConfiguration": "LifecycleConfiguration",
@@ -106,7 +107,8 @@ func (reader *boundedTokenReader) Token() (xml.Token, error) {
 
 var characterReferencePattern = regexp.MustCompile(`&#(x?)([[:xdigit:]]+);`)
 
-// findSurrogateReference returns nil if the source of a text has none. encoding/xml decodes one as U+FFFD, which names another key.
+// findSurrogateReference returns nil if the source of a text has none. encoding/xml decodes one as U+FFFD, which names
+// another key.
 func findSurrogateReference(source []byte) []byte {
 	if bytes.HasPrefix(source, []byte("<![CDATA[")) {
 		return nil
