@@ -321,6 +321,7 @@ linters:
           deny: *module
           allow:
             - restripe/internal/base
+            - restripe/internal/shard
             - restripe/internal/rpc
             - restripe/internal/config
             - restripe/internal/tablet
