@@ -67,7 +67,7 @@ func newSmallSite(storageNodesPerRack, objectCount int, phases string) siteOptio
 	return siteOptions{
 		clusterOptions: clusterOptions{
 			rackCount: 16, storageNodesPerRack: storageNodesPerRack, cohortCount: 1,
-			serverCount: 3, serverCoreCount: 1, tabletCount: 2,
+			serverCount: 3, serverCoreCount: 1, tabletCount: 2, bucketCount: 8,
 		},
 		objectCount: objectCount, requestRate: 20, windowDuration: time.Second, phases: phases,
 		volumeRowCount: 16, operationMix: "get:14,put:1",
