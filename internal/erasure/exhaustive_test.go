@@ -51,6 +51,9 @@ func TestEveryNodePattern(t *testing.T) {
 
 // A 12+3 row has one chunk per node, so TestEveryNodePattern covers its chunk patterns.
 func TestEveryChunkPattern(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for _, code := range defaultCodes {
 		t.Run(string(code.Basis), func(t *testing.T) {
 			t.Parallel()

@@ -11,6 +11,9 @@ import (
 )
 
 func TestMultiplyMatchesReference(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for _, byteCount := range []int{0, 8, 64, 72, 4104, 9 * 4104} {
 		t.Run(fmt.Sprint(byteCount), func(t *testing.T) {
 			t.Parallel()

@@ -28,6 +28,9 @@ func newRandomShards(random *rand.Rand, code Code) []Shard {
 }
 
 func TestPlanExistsExactlyWhenTargetsAreInSpan(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	random := rand.New(rand.NewPCG(3, 4))
 	outcomeCounts := map[bool]int{}

@@ -212,6 +212,9 @@ func TestPartCheckFindsGonePartOfLargeUploadByItsMembers(t *testing.T) {
 }
 
 func TestPartCheckFindsUnreadableRowOfLargeUploadByItsMembers(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for name, loseRow := range map[string]func(*tablet.Transaction, *volumemeta.Volume, table.Row[volumemeta.RowRecord]){
 		"lost": func(transaction *tablet.Transaction, volume *volumemeta.Volume, row table.Row[volumemeta.RowRecord]) {
 			volumemeta.LiveTable.Delete(transaction, row.Key)

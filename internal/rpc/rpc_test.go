@@ -147,6 +147,9 @@ func (reader *observedReader) Read(buffer []byte) (int, error) {
 }
 
 func TestPayloadIsNotReadAfterReturn(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	client, server := startEndpoints(t)
 	testMethod.HandleStream(server.Server, func(_ context.Context, _ string, _ io.Reader, respond rpc.Responder[string]) error {
 		return respond("", nil)

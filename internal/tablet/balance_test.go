@@ -111,6 +111,9 @@ func TestPlannedHandoverWaitsForHolds(t *testing.T) {
 }
 
 func TestHandoverSkipsUnsuitableMembers(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	c := startCluster(t, 4, 4, HostOptions{MayLead: func(id topology.NodeID) bool { return id != 2 }})
 	c.nodes[2].host.HandOverLeaders()

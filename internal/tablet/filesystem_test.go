@@ -43,6 +43,9 @@ func (c *testCluster) requireCountAfterCrash(expected int64) {
 }
 
 func TestTransientLackOfResourcesIsRetried(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	for name, test := range map[string]struct {
 		errno      syscall.Errno

@@ -43,6 +43,9 @@ func TestRouterFindsTheLeaderThroughAFormerMember(t *testing.T) {
 }
 
 func TestColdStartWithServersThatRunWithEmptyDisks(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	for name, changeNode := range map[string]func(*testCluster, *testNode){
 		"new node IDs":       func(_ *testCluster, node *testNode) { node.peer.ID += 100 },

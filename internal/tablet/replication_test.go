@@ -93,6 +93,9 @@ func TestOldAndEmptyDisksAreHealed(t *testing.T) {
 const largeValueBytes = 1 << 20
 
 func TestSnapshotCatchUpAfterTruncation(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	c := startCluster(t, 3, 3, HostOptions{MaxLogEntries: 2})
 	leaderNode, followers := c.waitForCurrentMembers()

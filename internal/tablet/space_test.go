@@ -275,6 +275,9 @@ type strictRemoveFS struct{ vfs.FS }
 func (disk strictRemoveFS) Remove(name string) error { return disk.Unwrap().Remove(name) }
 
 func TestDiskThatRefusesWritesBesideFreeBytesCountsAsFull(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	for _, errno := range []syscall.Errno{syscall.EDQUOT, syscall.ENOSPC} {
 		t.Run(errno.Error(), func(t *testing.T) {

@@ -172,6 +172,9 @@ func (volume *testVolume) requireCopies(members []testMember, expected []shard.E
 }
 
 func TestCopiesAreFoundWithoutAnyThreeNodes(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for _, basis := range []erasure.Basis{erasure.Nested, erasure.Separate} {
 		for _, profile := range []erasure.Profile{narrowProfile, wideProfile} {
 			t.Run(string(basis)+"/"+profile.String(), func(t *testing.T) {

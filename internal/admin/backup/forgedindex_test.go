@@ -64,6 +64,9 @@ func (volume *testVolume) appendForgery(members []testMember, edit func(index []
 }
 
 func TestForgedIndexInTornRowHasNoEffect(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	const formatOffset, chunkBlocksOffset = 20, 28
 	for editName, edit := range map[string]func([]byte){
 		"LongRow":       func(index []byte) { binary.LittleEndian.PutUint32(index[chunkBlocksOffset:], 100) },

@@ -53,6 +53,9 @@ func startProxyWithOutage(t *testing.T, target string) string {
 }
 
 func TestSurveyCallsWaitForUnreachableNode(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for name, call := range map[string]func(context.Context, *volumeSearch, storage.Location) error{
 		"inspection": func(ctx context.Context, search *volumeSearch, _ storage.Location) error {
 			_, err := search.inspectFiles(ctx, packedVolume)

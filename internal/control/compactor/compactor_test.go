@@ -40,6 +40,9 @@ type overloadedMeter struct{}
 func (overloadedMeter) MeasureDelay(time.Time) time.Duration { return time.Second }
 
 func TestMovesOfAllTabletsShareOneBudget(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	const tabletCount, rowCount, burstCount, maxMovesPerSecond = 132, 12, 100, 50
 	overloaded, leader := budget.NewControlBudget(1, overloadedMeter{}), tablettest.StartLeader(t)

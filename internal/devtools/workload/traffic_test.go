@@ -161,6 +161,9 @@ func TestTrafficAcceptsCorrectStore(t *testing.T) {
 }
 
 func TestTrafficDetectsWrongAnswers(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for fault, expectedMessage := range map[storeFault]string{staleRead: "not linearizable", lostWrite: "not linearizable", wrongByte: "content differs"} {
 		t.Run(string(fault), func(t *testing.T) {
 			err := runTraffic(t, fault).VerifyHistory(t.Context())

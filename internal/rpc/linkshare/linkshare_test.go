@@ -31,6 +31,9 @@ func TestBusyNodesUseTheCapOfTheirHost(t *testing.T) {
 
 // All nodes are busy, so each takes whatever it believes that it may.
 func TestCapOfTheHostHoldsThroughFaults(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	const faultDuration = promiseDuration + 3*time.Second
 	for name, injectFault := range map[string]func(*testHost){

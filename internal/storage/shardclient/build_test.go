@@ -52,6 +52,9 @@ func convertLayout(volume *storagetest.Volume, profile erasure.Profile, reencode
 }
 
 func TestConvertedParityEqualsEncodedParity(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	const rowBlocks = 2 * storagetest.DataSlots
 	storagetest.RunLayouts(t, func(t *testing.T, volume *storagetest.Volume, otherProfile erasure.Profile) {
 		for blockCount := range int64(rowBlocks + storagetest.DataSlots + 1) {
@@ -172,6 +175,9 @@ func runBuilds(t *testing.T, test func(t *testing.T, volume *storagetest.Volume,
 }
 
 func TestDamagedSourceNeverReachesNewParity(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for name, damageShard := range map[string]func(*storagetest.Volume, shard.ID){
 		"corrupt": func(volume *storagetest.Volume, id shard.ID) { volume.CorruptBlock(id, 4) },
 		"zeroed":  zeroFile,
@@ -288,6 +294,9 @@ func buildWithCrash(volume *storagetest.Volume, targets []shard.ID, nodeIndex in
 }
 
 func TestCrashAtEveryCallOfBuild(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	runBuilds(t, func(t *testing.T, volume *storagetest.Volume, profile erasure.Profile) {
 		volume.AppendFullRow(3)
 		random, crashCount := rand.New(volume.Random), 0
@@ -371,6 +380,9 @@ func sumConversionTraffic(volume *storagetest.Volume) (total volumemeta.Traffic)
 }
 
 func TestConversionOfMixedUsedSlotCountsIsWithinStatedBound(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	// Each cycle has rows of 1 to maxRowBlocks blocks, which have every used slot count.
 	const cycleCount, maxRowBlocks = 3, 3 * storagetest.DataSlots
 	for _, basis := range []erasure.Basis{erasure.Nested, erasure.Separate} {

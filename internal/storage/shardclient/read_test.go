@@ -21,6 +21,9 @@ import (
 )
 
 func TestReadSurvivesAnyThreeNodes(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	storagetest.RunLayouts(t, func(t *testing.T, volume *storagetest.Volume, _ erasure.Profile) {
 		fullRow := volume.AppendFullRow(1)
 		for usedSlots := int64(1); usedSlots < storagetest.DataSlots; usedSlots++ {

@@ -59,6 +59,9 @@ func newLargestRow(volume *storagetest.Volume) storagetest.Row {
 }
 
 func TestStalledCallerDoesNotHoldTransferBudget(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	// 15 transfers of the largest size fill the budget of a class.
 	const stalledCount = 15
 	for _, class := range []qos.Class{qos.ClassClient, qos.ClassRepair} {
@@ -159,6 +162,9 @@ func TestBuildKeepsItsInputsWhileTheDiskOfATargetHangs(t *testing.T) {
 
 // Each blocked file system call holds a thread, and each waiting write holds a goroutine and a socket.
 func TestHungDiskBoundsItsCallsAndRefusesTheRest(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	const maxBlockedCount, excessCount = 256, 20
 	// The store holds a mutex while it gets the disk space, and one per shard while it opens a file. All admitted writes

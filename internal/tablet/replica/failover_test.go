@@ -52,6 +52,9 @@ func measureFailover(t *testing.T, seed uint64, pause time.Duration, injectFault
 }
 
 func TestFailoverDelayInVirtualTime(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for name, injectFault := range map[string]func(*simulator){
 		"leader crashed":     func(s *simulator) { s.crashNode(s.getNode(1)) },
 		"three paused":       func(s *simulator) { s.nodes[0].isPaused, s.nodes[1].isPaused, s.nodes[6].isPaused = true, true, true },

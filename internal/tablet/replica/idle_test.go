@@ -168,6 +168,9 @@ func (run *faultRun) runBurstyClient() {
 }
 
 func TestSimulatedFaultsWithIdlePeriods(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for seed := range uint64(*seedCount / 2) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
