@@ -28,11 +28,13 @@ type Report struct {
 	Problems       []string
 	Baseline, Work Phase
 	Drains         []DrainReport
-	Wave           WaveReport
-	Window         WindowReport
-	Background     BackgroundReport
-	Peaks          PeakReport
-	Links          LinkReport
+	// CollectionSeconds is 0 unless the scenario has CollectsGarbage.
+	CollectionSeconds float64
+	Wave              WaveReport
+	Window            WindowReport
+	Background        BackgroundReport
+	Peaks             PeakReport
+	Links             LinkReport
 	// These nodes had no fault, but the map showed them as down or lost in some second.
 	FalselyDownNodes, FalselyLostNodes []string
 }
@@ -167,6 +169,9 @@ func (report *Report) WriteSummary(output io.Writer) {
 	}
 	for _, drain := range report.Drains {
 		fmt.Fprintf(output, "drain: %.1f s (planned %.1f)\n", drain.Seconds, drain.PlannedSeconds)
+	}
+	if report.CollectionSeconds > 0 {
+		fmt.Fprintf(output, "gc: %.1f s\n", report.CollectionSeconds)
 	}
 	wave, background := report.Wave, report.Background
 	fmt.Fprintf(output, "wave: %.0f%% in %.1f s (planned %.1f, at least %.1f); times the minimum: network %.3f (on the wire %.3f), read %.3f, written %.3f\n",
