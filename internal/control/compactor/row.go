@@ -255,7 +255,7 @@ func (compactor *Compactor) acquireBuilder() (cluster.Node, error) {
 	clusterMap := compactor.Cluster.GetMap()
 	failed := append(compactor.listFailedNodes(),
 		compactor.Cluster.RPC.Health.ListPeers(health.Unreachable, health.Refusing)...)
-	nodes := clusterMap.ListServingStorage()
+	nodes := packing.ListBuilders(clusterMap)
 	if len(nodes) == 0 {
 		return cluster.Node{}, errkind.Unavailable.Errorf("no storage node is up and in service")
 	}

@@ -2,6 +2,7 @@ package packing
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -10,6 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/base/topology"
+	"restripe/internal/cluster"
+	"restripe/internal/config"
 	"restripe/internal/metadata"
 	"restripe/internal/metadata/bucketmeta"
 	"restripe/internal/metadata/volumemeta"
@@ -241,6 +244,30 @@ func TestTabletsShareBuildersEvenly(t *testing.T) {
 		}
 		require.Positive(t, slices.Min(totalLoads), "%+v", size)
 		require.Equal(t, size.expectedMaxLoad, slices.Max(totalLoads), "%+v", size)
+	}
+}
+
+// With as many tablets as hosts, a range of the nodes by name is one host, whose cap then limits the largest tablet.
+func TestLargestTabletBuildsOnAllHosts(t *testing.T) {
+	const hostCount, nodesPerHost = 132, 30
+	delta := cluster.Delta{Version: 1}
+	for index := range hostCount * nodesPerHost {
+		delta.Nodes = append(delta.Nodes, cluster.Node{State: cluster.NodeUp, NodeInfo: cluster.NodeInfo{
+			ID: topology.NodeID(index + 1), Name: fmt.Sprintf("%04d", index), Host: fmt.Sprint(index / nodesPerHost),
+			Roles: []config.Role{config.RoleStorage},
+		}})
+	}
+	clusterMap := new(cluster.Map).ApplyDelta(delta)
+	nodes := ListBuilders(clusterMap)
+	require.ElementsMatch(t, clusterMap.ListServingStorage(), nodes)
+	for moveCount, expectedMaxLoad := range map[int]int{nodesPerHost: 1, 256: 4} {
+		loads, hostLoads := map[topology.NodeID]int{}, map[string]int{}
+		for rotation := range moveCount {
+			builder := nodes[SelectBuilder(nodes, loads, 7, hostCount, rotation)]
+			loads[builder]++
+			hostLoads[clusterMap.Nodes[builder].GetHost()]++
+		}
+		require.Equal(t, expectedMaxLoad, slices.Max(slices.Collect(maps.Values(hostLoads))), "%d moves", moveCount)
 	}
 }
 
