@@ -7,6 +7,7 @@ import (
 	"restripe/internal/erasure"
 	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/placement"
+	"restripe/internal/storage"
 )
 
 // ProtectionVersion orders the ProtectionRecords of one cluster.
@@ -33,9 +34,11 @@ type ProtectionRecord struct {
 	Levels release.Levels `json:"levels"`
 	// Labels are the confirmed rack and cohort of the node that stores the record.
 	Labels NodeLabels `json:"labels"`
+	// ShardAccessKey is that node's own key.
+	ShardAccessKey storage.AccessKey `json:"shard_access_key,omitzero"`
 }
 
-// GetProtectionRecord returns the record without Labels.
+// GetProtectionRecord returns the record without the fields that differ by node.
 func (current *Config) GetProtectionRecord() ProtectionRecord {
 	return ProtectionRecord{
 		InitializationID: current.InitializationID,

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/x509"
 	"net"
+	"slices"
 )
 
 type socketKey struct{}
@@ -21,6 +22,11 @@ type Caller struct {
 	Address string `cbor:"4,keyasint"`
 	// Issuer is the name of the certificate's authority.
 	Issuer string `cbor:"5,keyasint,omitempty"`
+}
+
+// HasOnlyRole reports whether the certificate has no other role than role.
+func (caller *Caller) HasOnlyRole(role Role) bool {
+	return !slices.ContainsFunc(caller.Roles, func(other Role) bool { return other != role })
 }
 
 func newCaller(certificate *x509.Certificate, address net.Addr) *Caller {

@@ -11,8 +11,10 @@ import (
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/statefile"
 	"restripe/internal/cluster"
+	"restripe/internal/config"
 	"restripe/internal/metadata"
 	"restripe/internal/rpc"
+	"restripe/internal/storage"
 )
 
 var protectionFormat = statefile.Format[cluster.ProtectionRecord]{FileName: "protection.json", Version: 1}
@@ -50,6 +52,14 @@ func (file *protectionFile) getRecord() cluster.ProtectionRecord {
 		return *record
 	}
 	return cluster.ProtectionRecord{}
+}
+
+// getShardAccessKey implements shardservice.AccessPolicy. The other roles can read the map, and so derive any token.
+func (file *protectionFile) getShardAccessKey(caller *rpc.Caller) storage.AccessKey {
+	if !caller.HasOnlyRole(config.RoleStorage) {
+		return storage.AccessKey{}
+	}
+	return file.getRecord().ShardAccessKey
 }
 
 // storeRecord serves coordinator.StoreProtection. It ignores the older record of a former leader.

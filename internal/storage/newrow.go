@@ -10,8 +10,9 @@ import (
 type NodeWrite struct {
 	Shards  []shard.ID
 	Buffers []shard.Buffer
-	// Generation is the Location.Generation of Shards.
+	// Generation and Token are those of the Location of Shards.
 	Generation uint64
+	Token      AccessToken
 }
 
 // EncodeRow sets the tags of chunks, which are the used data slots of a row at ranges of targets. It returns each node's
@@ -33,7 +34,10 @@ func EncodeRow(targets []Location, ranges shard.Ranges, chunks []shard.Buffer) (
 			parityRoles, parity = append(parityRoles, role), append(parity, buffer)
 		}
 		write := writes[target.Peer]
-		writes[target.Peer] = NodeWrite{append(write.Shards, target.Shard), append(write.Buffers, buffer), target.Generation}
+		writes[target.Peer] = NodeWrite{
+			Shards: append(write.Shards, target.Shard), Buffers: append(write.Buffers, buffer),
+			Generation: target.Generation, Token: target.Token,
+		}
 	}
 	erasure.Encode(parityRoles, shard.GetByteSlices(chunks), shard.GetByteSlices(parity))
 	return writes, parity

@@ -33,6 +33,8 @@ type Location struct {
 	IsDown bool `cbor:",omitempty"`
 	// Generation is that of the node in the map from which the location was taken, or 0; see AnnounceGeneration.
 	Generation uint64 `cbor:"G,omitempty"`
+	// Token admits a builder to the volume's shards on Peer.
+	Token AccessToken `cbor:"T,omitempty"`
 }
 
 // The methods on the shards of a node.
@@ -71,6 +73,8 @@ type ReadRequest struct {
 	IsPayloadOnly bool
 	// Builder is the calling node, and nil for a gateway.
 	Builder *topology.Peer
+	// Token is the Location.Token of the terms.
+	Token AccessToken
 }
 
 // SourceReport names the local shard that failed its checksums, in which case the request was not done.
@@ -98,8 +102,9 @@ type WriteRequest struct {
 	SpaceUse shard.SpaceUse
 	// IsJob means that the outputs are pending shards.
 	IsJob bool
-	// Generation is the Location.Generation of the outputs.
+	// Generation and Token are those of the outputs' Location.
 	Generation uint64
+	Token      AccessToken
 }
 
 // Validate requires that all outputs have the same number of coefficients, and at least one term.

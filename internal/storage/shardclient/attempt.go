@@ -358,11 +358,12 @@ func (current *attempt) fetchInput(ctx context.Context, input *fetch) (buffer sh
 			return err
 		}
 		if current.mixedRows != nil {
-			buffer, err = current.readMixedRows(ctx, source.Peer, terms)
+			buffer, err = current.readMixedRows(ctx, source, terms)
 			return err
 		}
 		request := storage.ReadRequest{
 			Terms: terms, Ranges: current.ranges, Unread: current.digestCheck.getUnreadRanges(current.ranges), IsPayloadOnly: current.isPayloadOnly, Builder: current.builder,
+			Token: source.Token,
 		}
 		buffer, unreadTags, err = current.client.readWithUnreadTags(ctx, source.Peer, request)
 		return err

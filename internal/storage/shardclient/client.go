@@ -76,7 +76,10 @@ func (client *Client) sendWrite(ctx context.Context, peer topology.Peer, write s
 	if len(buffers) != len(shards) || slices.ContainsFunc(buffers, func(buffer shard.Buffer) bool { return int64(len(buffer)) != expectedSize }) {
 		return errkind.Invalid.Errorf("a write of %d shards needs as many buffers of %d bytes each, got %d buffers", len(shards), expectedSize, len(buffers))
 	}
-	request := storage.WriteRequest{Ranges: ranges, Builder: client.builder, SpaceUse: shard.GetSpaceUse(ctx), Generation: write.Generation}
+	request := storage.WriteRequest{
+		Ranges: ranges, Builder: client.builder, SpaceUse: shard.GetSpaceUse(ctx),
+		Generation: write.Generation, Token: write.Token,
+	}
 	for index, id := range shards {
 		coefficients := make([]byte, len(shards))
 		coefficients[index] = 1

@@ -234,7 +234,8 @@ func (batch *executor) writeTargets(ctx context.Context, current *attempt, plan 
 		writes.Go(func() error {
 			request, payload := batch.newWriteRequest(plan, outputs, values)
 			request.Ranges, request.Builder, request.IsJob = current.ranges, &batch.self, !batch.layout.FillsHoles
-			request.Generation = batch.layout.Targets[outputs[0].Target].Generation
+			target := batch.layout.Targets[outputs[0].Target]
+			request.Generation, request.Token = target.Generation, target.Token
 			err := batch.writeTarget(ctx, peer, request, payload)
 			if err == nil {
 				batch.progress.FinishTransfers(1)

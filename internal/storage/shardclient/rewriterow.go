@@ -71,7 +71,11 @@ func (builder *Builder) writeEncodedChunk(ctx context.Context, target storage.Lo
 		for piecePosition, position := range shard.IteratePositions(ranges, row) {
 			shard.CopyBlock(piece, piecePosition, chunk, position)
 		}
-		err := builder.client.sendWrite(ctx, target.Peer, storage.NodeWrite{Shards: []shard.ID{target.Shard}, Buffers: []shard.Buffer{piece}, Generation: target.Generation}, ranges)
+		write := storage.NodeWrite{
+			Shards: []shard.ID{target.Shard}, Buffers: []shard.Buffer{piece},
+			Generation: target.Generation, Token: target.Token,
+		}
+		err := builder.client.sendWrite(ctx, target.Peer, write, ranges)
 		if shard.ReleaseBuffers(piece); err != nil {
 			return err
 		}

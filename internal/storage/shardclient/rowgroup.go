@@ -63,15 +63,16 @@ func (rows rowGroup) selectRanges(isSelected func(usedSlots int) bool) shard.Ran
 
 // readMixedRows returns the sum of terms over the attempt's ranges. It fetches only the blocks that are stored,
 // with one read for each distinct set of stored terms, and fills in the implicit zeros.
-func (current *attempt) readMixedRows(ctx context.Context, peer topology.Peer, terms []storage.ShardTerm) (shard.Buffer, error) {
+func (current *attempt) readMixedRows(ctx context.Context, source storage.Location, terms []storage.ShardTerm) (shard.Buffer, error) {
 	// A wider row stores every term of a narrower one, so the number of stored terms identifies their set.
 	termsByCount, termCounts := map[int][]storage.ShardTerm{}, map[int]int{}
 	for usedSlots := range current.mixedRows {
 		stored := slices.DeleteFunc(slices.Clone(terms), func(term storage.ShardTerm) bool { return !term.Shard.Role.IsStored(usedSlots) })
 		termsByCount[len(stored)], termCounts[usedSlots] = stored, len(stored)
 	}
+	request := storage.ReadRequest{Terms: terms, Ranges: current.ranges, Builder: current.builder, Token: source.Token}
 	if len(termsByCount) == 1 {
-		return current.client.readCombination(ctx, peer, storage.ReadRequest{Terms: terms, Ranges: current.ranges, Builder: current.builder})
+		return current.client.readCombination(ctx, source.Peer, request)
 	}
 	sum := shard.AllocateBuffer(current.BlockCount)
 	clear(sum)
@@ -80,7 +81,8 @@ func (current *attempt) readMixedRows(ctx context.Context, peer topology.Peer, t
 		if termCount == 0 || len(ranges) == 0 {
 			continue
 		}
-		part, err := current.client.readCombination(ctx, peer, storage.ReadRequest{Terms: stored, Ranges: ranges, Builder: current.builder})
+		request.Terms, request.Ranges = stored, ranges
+		part, err := current.client.readCombination(ctx, source.Peer, request)
 		if err != nil {
 			shard.ReleaseBuffers(sum)
 			return nil, err

@@ -47,7 +47,7 @@ func (batch *executor) newSharedRead(plan *candidatePlan, inputIndex int, ranges
 			coefficients[column] = required.Coefficient
 		}
 		target := batch.layout.Targets[planned.Target]
-		write.Generation = target.Generation
+		write.Generation, write.Token = target.Generation, target.Token
 		write.Outputs = append(write.Outputs, storage.Output{Shard: target.Shard, Coefficients: coefficients})
 	}
 	if len(write.Outputs) == 0 {

@@ -19,7 +19,10 @@ func NewThrottled(rpcClient *rpc.Client, local LocalNode, self topology.Peer) *C
 
 // ReadShard returns ranges of one shard, which its node has verified by their checksums. The caller releases the buffer.
 func (client *Client) ReadShard(ctx context.Context, source storage.Location, ranges shard.Ranges) (buffer shard.Buffer, err error) {
-	request := storage.ReadRequest{Terms: []storage.ShardTerm{{Shard: source.Shard, Coefficient: 1}}, Ranges: ranges, Builder: client.builder}
+	request := storage.ReadRequest{
+		Terms: []storage.ShardTerm{{Shard: source.Shard, Coefficient: 1}}, Ranges: ranges,
+		Builder: client.builder, Token: source.Token,
+	}
 	err = client.runWhileHealthy(ctx, source.Peer, func(ctx context.Context) (err error) {
 		buffer, err = client.readCombination(ctx, source.Peer, request)
 		return err
@@ -40,7 +43,9 @@ func (client *Client) WriteShardsWhileHealthy(ctx context.Context, peer topology
 					shard.CopyBlock(buffer, position, write.Buffers[index], rowPosition)
 				}
 			}
-			err := client.sendWrite(ctx, peer, storage.NodeWrite{Shards: write.Shards, Buffers: buffers, Generation: write.Generation}, piece)
+			pieceWrite := write
+			pieceWrite.Buffers = buffers
+			err := client.sendWrite(ctx, peer, pieceWrite, piece)
 			shard.ReleaseBuffers(buffers...)
 			if err != nil {
 				return err

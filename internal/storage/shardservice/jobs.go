@@ -23,7 +23,7 @@ func (service *Service) registerJobs(server *rpc.Server) {
 		service.jobs.RefuseEarlierTerms(request.Key, request.Term)
 		return service.jobs.ListJobs(request.Key), nil
 	})
-	storage.DeriveMethod.Handle(server, service.builder.DeriveBatch)
+	storage.DeriveMethod.Handle(server, service.handleDerive)
 	storage.RebuildMethod.Handle(server, service.builder.DeriveBatch)
 	storage.RewriteRowMethod.Handle(server, service.builder.RewriteRow)
 }

@@ -120,6 +120,9 @@ func (service *Service) handleRead(ctx context.Context, request storage.ReadRequ
 	if len(request.Terms) == 0 {
 		return errkind.Invalid.Errorf("the read request has no terms")
 	}
+	if err := service.newTokenVerifier(ctx).verifyTerms(request.Token, request.Terms); err != nil {
+		return err
+	}
 	defer service.jobs.TrackTransfer(qos.GetClass(ctx))()
 	return service.withArena(ctx, request.Ranges, 2*len(request.Terms)-1, func(owner *shard.Arena) error {
 		sum, unreadTags, err := service.readUnlessCached(ctx, owner, request)
@@ -140,7 +143,7 @@ func (service *Service) handleRead(ctx context.Context, request storage.ReadRequ
 }
 
 func (service *Service) handleWrite(ctx context.Context, request storage.WriteRequest, payload io.Reader, respond rpc.Responder[storage.SourceReport]) error {
-	if err := request.Validate(); err != nil {
+	if err := cmp.Or(request.Validate(), service.newTokenVerifier(ctx).verifyWrite(request)); err != nil {
 		return err
 	}
 	ctx = shard.WithSpaceUse(ctx, request.SpaceUse)
@@ -221,7 +224,9 @@ func (service *Service) WriteOutputs(ctx context.Context, owner *shard.Arena, re
 }
 
 func (service *Service) handleSharedRead(ctx context.Context, request storage.SharedReadRequest, _ io.Reader, respond rpc.Responder[struct{}]) error {
-	if err := request.Write.Validate(); err != nil {
+	verifier, write := service.newTokenVerifier(ctx), request.Write
+	err := cmp.Or(write.Validate(), verifier.verifyWrite(write), verifier.verifyTerms(write.Token, request.Terms))
+	if err != nil {
 		return err
 	}
 	if columnCount := len(request.Write.Outputs[0].Coefficients); columnCount != len(request.Terms) || columnCount == 0 {

@@ -10,6 +10,7 @@ import (
 	"restripe/internal/cluster/reconfig"
 	"restripe/internal/metadata"
 	"restripe/internal/placement"
+	"restripe/internal/storage"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/table"
 )
@@ -134,7 +135,8 @@ func ReadConfig(reader tablet.Reader) (config cluster.Config, exists bool, err e
 	return configTable.Get(reader, nil)
 }
 
-// updateProtection ends every edit. It raises the failure domain, and counts a change that the nodes must store.
+// updateProtection ends every edit. It raises the failure domain, creates a missing ShardAccessKey, and counts a change
+// that the nodes must store.
 func updateProtection(editor Editor) {
 	if !editor.changes.hasConfig && len(editor.changes.nodes) == 0 {
 		return
@@ -143,8 +145,12 @@ func updateProtection(editor Editor) {
 	if next.FailureDomain != placement.RackDomain {
 		next = reconfig.RaiseFailureDomain(editor.PreviewMap())
 	}
+	if next.ShardAccessKey == (storage.AccessKey{}) {
+		next.ShardAccessKey = storage.NewAccessKey()
+	}
 	if next.FailureDomain == editor.FailureDomain && next.DeclinedDomain == editor.DeclinedDomain &&
-		next.RevokedSerials == editor.RevokedSerials && next.GetLevels() == editor.GetLevels() {
+		next.RevokedSerials == editor.RevokedSerials && next.GetLevels() == editor.GetLevels() &&
+		next.ShardAccessKey == editor.ShardAccessKey {
 		return
 	}
 	// A count of 0 tells RaiseFormat that the domain has yet to be derived.

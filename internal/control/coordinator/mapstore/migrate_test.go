@@ -31,11 +31,12 @@ func TestOlderRecordsFormatIsRaisedBeforeMapIsServed(t *testing.T) {
 			return nil
 		}))
 		config.FormatVersion = expectedFormat
-		if storedFormat < expectedFormat {
-			config.ProtectionChangeCount = 1
-		}
 		delta, err := New().serveDelta(t.Context(), leader, tablet.RequestID{}, 0)
 		require.NoError(t, err)
+		if storedFormat < expectedFormat {
+			require.NotZero(t, delta.Config.ShardAccessKey)
+			config.ProtectionChangeCount, config.ShardAccessKey = 1, delta.Config.ShardAccessKey
+		}
 		require.Equal(t, config, *delta.Config)
 		stored, err := New().ViewMap(t.Context(), leader)
 		require.NoError(t, err)

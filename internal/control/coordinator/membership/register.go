@@ -12,6 +12,7 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/mapclient"
+	"restripe/internal/config"
 	"restripe/internal/control/coordinator/liveness"
 	"restripe/internal/control/coordinator/mapstore"
 	"restripe/internal/control/reporting"
@@ -24,7 +25,24 @@ import (
 // instead of searching all seeds for the root's leader.
 const RelayRegistration rpc.Method[topology.Peer, cluster.InitializationID] = "coordinator.RelayRegistration"
 
-const registerNodesMethod tablet.Method[[]topology.Peer, registrationResults] = "coordinator.RegisterNodes"
+const registerNodesMethod tablet.Method[[]applicant, registrationResults] = "coordinator.RegisterNodes"
+
+// applicant is a node that asks for its registration.
+type applicant struct {
+	topology.Peer
+	// CertificateName is set by a relay if the node's certificate has only the storage role.
+	CertificateName string `cbor:",omitempty"`
+}
+
+// checkCertificate lets a storage certificate add or move only the node that it names. Its holder could otherwise
+// attract shards with further nodes, or the builds of a node that has stopped.
+func (candidate applicant) checkCertificate(recorded cluster.Node, name string) error {
+	if candidate.CertificateName == "" || candidate.CertificateName == name || recorded.Address == candidate.Address {
+		return nil
+	}
+	return errkind.Invalid.Errorf("node %s has the certificate of %s: run `restripe deploy` to issue its own",
+		name, candidate.CertificateName)
+}
 
 type registrationResults struct {
 	InitializationID cluster.InitializationID
@@ -44,7 +62,7 @@ func IsFinalRefusal(err error) bool {
 
 // RegisterNode adds a node to the map once the coordinator or its delegate has reached it at its address.
 func RegisterNode(ctx context.Context, client *mapclient.Client, peer topology.Peer) (cluster.InitializationID, error) {
-	results, err := registerNodesMethod.Call(ctx, client.Router, metadata.RootTablet, []topology.Peer{peer})
+	results, err := registerNodesMethod.Call(ctx, client.Router, metadata.RootTablet, []applicant{{Peer: peer}})
 	if err != nil {
 		return 0, err
 	}
@@ -54,7 +72,7 @@ func RegisterNode(ctx context.Context, client *mapclient.Client, peer topology.P
 // registrationRelay combines the calls of the storage nodes that reach one metadata server.
 type registrationRelay struct {
 	client        *mapclient.Client
-	registrations coalesce.Batcher[topology.Peer, registrationResults]
+	registrations coalesce.Batcher[applicant, registrationResults]
 	usageRequests coalesce.Batcher[struct{}, reporting.UsageReport]
 }
 
@@ -66,24 +84,28 @@ func RegisterDelegateHandlers(server *rpc.Server, client *mapclient.Client) {
 }
 
 func (relay *registrationRelay) relayRegistration(ctx context.Context, peer topology.Peer) (cluster.InitializationID, error) {
-	registerPeers := func(ctx context.Context, peers []topology.Peer) (registrationResults, error) {
+	registerPeers := func(ctx context.Context, peers []applicant) (registrationResults, error) {
 		return registerNodesMethod.Call(ctx, relay.client.Router, metadata.RootTablet, peers)
 	}
-	results, err := relay.registrations.SubmitRequest(ctx, peer, registerPeers)
+	candidate := applicant{Peer: peer}
+	if caller := rpc.GetCaller(ctx); caller.HasOnlyRole(config.RoleStorage) {
+		candidate.CertificateName = caller.Name
+	}
+	results, err := relay.registrations.SubmitRequest(ctx, candidate, registerPeers)
 	if err != nil {
 		return 0, err
 	}
 	return results.InitializationID, results.Failures[peer.Address].DecodeError()
 }
 
-func (r *Registrar) registerNodes(ctx context.Context, peers []topology.Peer) (registrationResults, error) {
+func (r *Registrar) registerNodes(ctx context.Context, peers []applicant) (registrationResults, error) {
 	clusterMap, err := r.root.ViewMap(ctx)
 	if err != nil {
 		return registrationResults{}, err
 	}
 	refusals := r.checkAddressChanges(ctx, clusterMap, peers)
 	// A probe of a refused peer would pass for evidence about the recorded node.
-	peers = slices.DeleteFunc(slices.Clone(peers), func(peer topology.Peer) bool { return refusals[peer.Address] != nil })
+	peers = slices.DeleteFunc(slices.Clone(peers), func(peer applicant) bool { return refusals[peer.Address] != nil })
 	nodes := make([]cluster.Node, len(peers))
 	for index, peer := range peers {
 		nodes[index] = cluster.Node{NodeInfo: cluster.NodeInfo{ID: peer.ID, Address: peer.Address}, State: cluster.NodeUp}
@@ -105,7 +127,8 @@ func (r *Registrar) registerNodes(ctx context.Context, peers []topology.Peer) (r
 
 // registerPeer records peer as up if it has answered a probe since probedAt, and may have its name.
 func registerPeer(
-	editor mapstore.Editor, evidence liveness.Evidence, holders map[string]cluster.Node, peer topology.Peer, probedAt time.Time,
+	editor mapstore.Editor, evidence liveness.Evidence, holders map[string]cluster.Node,
+	peer applicant, probedAt time.Time,
 ) error {
 	if err := refuseRemovedNode(editor, peer.ID); err != nil {
 		return err
@@ -116,6 +139,9 @@ func registerPeer(
 	}
 	if reply.Info.Address != peer.Address {
 		return errkind.Unavailable.Errorf("the server at %s is registering with the same node ID", reply.Info.Address)
+	}
+	if err := peer.checkCertificate(editor.Nodes[peer.ID], reply.Info.Name); err != nil {
+		return err
 	}
 	var holderReply *liveness.ProbeReply
 	if holder, isHeld := holders[reply.Info.Name]; isHeld {
@@ -135,7 +161,7 @@ func registerPeer(
 
 // checkAddressChanges refuses each of peers whose ID may belong to a running server at another address. A copy of that server's
 // directory would otherwise replace it, and lack what it has stored and acknowledged since.
-func (r *Registrar) checkAddressChanges(ctx context.Context, clusterMap *cluster.Map, peers []topology.Peer) nodeErrors {
+func (r *Registrar) checkAddressChanges(ctx context.Context, clusterMap *cluster.Map, peers []applicant) nodeErrors {
 	recorded := map[string]cluster.Node{}
 	for _, peer := range peers {
 		if node, exists := clusterMap.Nodes[peer.ID]; exists && liveness.IsMonitored(node) && node.Address != peer.Address {

@@ -22,6 +22,7 @@ import (
 	"restripe/internal/metadata"
 	"restripe/internal/placement"
 	"restripe/internal/rpc"
+	"restripe/internal/storage"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/leaderterm"
 )
@@ -61,12 +62,13 @@ func ApplyFailureDomain(editor mapstore.Editor, domain placement.Domain) error {
 // protectionUpdate holds Record once for all Nodes, because its revoked serial numbers can be many.
 type protectionUpdate struct {
 	Record cluster.ProtectionRecord
-	Nodes  []labeledPeer
+	Nodes  []recipient
 }
 
-type labeledPeer struct {
-	Peer   topology.Peer
-	Labels cluster.NodeLabels
+type recipient struct {
+	Peer           topology.Peer
+	Labels         cluster.NodeLabels
+	ShardAccessKey storage.AccessKey
 }
 
 // protectionReceipt includes the node's epoch, because a node may restart on an older disk.
@@ -187,7 +189,9 @@ func (publisher *Publisher) startCall(
 ) {
 	update, result := protectionUpdate{Record: clusterMap.GetProtectionRecord()}, &atomic.Pointer[protectionResult]{}
 	for _, node := range nodes {
-		update.Nodes = append(update.Nodes, labeledPeer{node.GetPeer(), node.GetLabels()})
+		update.Nodes = append(update.Nodes, recipient{
+			node.GetPeer(), node.GetLabels(), clusterMap.ShardAccessKey.DeriveNodeKey(node.ID),
+		})
 		publisher.attempts[node.ID] = protectionAttempt{newProtectionReceipt(clusterMap, node.ID), delegate, result}
 	}
 	go func() {
@@ -210,7 +214,7 @@ func relayProtection(ctx context.Context, client *mapclient.Client, update prote
 	for index, node := range update.Nodes {
 		calls.Go(func() {
 			record := update.Record
-			record.Labels = node.Labels
+			record.Labels, record.ShardAccessKey = node.Labels, node.ShardAccessKey
 			err := client.RPC.Health.RunWhileReachable(ctx, node.Peer, func(ctx context.Context) error {
 				_, err := StoreRecord.Call(ctx, client.RPC, node.Peer, record)
 				return err

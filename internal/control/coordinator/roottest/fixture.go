@@ -10,6 +10,7 @@ import (
 	"restripe/internal/cluster/mapclient"
 	"restripe/internal/control/coordinator/mapstore"
 	"restripe/internal/metadata"
+	"restripe/internal/storage"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/tablettest"
 )
@@ -25,7 +26,7 @@ func New(t *testing.T, node cluster.Node) Fixture {
 	f := Fixture{mapstore.Root{Store: mapstore.New(), Leader: tablettest.StartLeader(t), Client: mapclient.New(nil, nil)}, t}
 	require.NoError(t, tablet.UpdateLocally(t.Context(), f.Leader, "", func(transaction *tablet.Transaction) error {
 		editor := mapstore.Editor{Transaction: transaction}
-		editor.PutConfig(cluster.Config{Settings: metadata.NewDefaultSettings()})
+		editor.PutConfig(cluster.Config{Settings: metadata.NewDefaultSettings(), ShardAccessKey: storage.NewAccessKey()})
 		editor.PutNode(node)
 		return nil
 	}))
