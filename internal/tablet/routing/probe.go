@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"syscall"
 	"time"
@@ -95,6 +96,10 @@ func (r *route) startQuickProbes() {
 	if r.waiterCount == 0 || r.target != nil && !r.target.isSuspect || r.outage.duration >= quickProbeDuration {
 		return
 	}
+	for _, candidate := range r.deferredCandidates {
+		r.startProbe(path{node: candidate})
+	}
+	r.deferredCandidates = nil
 	for _, member := range r.membership.Peers {
 		if state := r.probes[path{node: member}]; state == nil || time.Now().After(state.quickProbeAt) {
 			r.startProbe(path{node: member})
@@ -117,6 +122,13 @@ func (r *route) startProbeRound(candidates []topology.Peer, areTimeoutsHeld bool
 	if !areTimeoutsHeld {
 		r.advanceTimeouts()
 	}
+	r.deferredCandidates = nil
+	if r.isFirstSearch(candidates) {
+		index := rand.IntN(len(candidates))
+		r.startProbe(path{node: candidates[index]})
+		r.deferredCandidates = slices.Delete(slices.Clone(candidates), index, index+1)
+		return true
+	}
 	if r.target != nil {
 		r.startProbe(r.target.path)
 	}
@@ -137,6 +149,13 @@ func (r *route) startProbeRound(candidates []topology.Peer, areTimeoutsHeld bool
 }
 
 // The methods below require r.mutex.
+
+// isFirstSearch reports whether the route has never probed, and candidates are the members in a map. Any of them names
+// the leader, so the others are probed only if that takes longer than quickProbeInterval.
+func (r *route) isFirstSearch(candidates []topology.Peer) bool {
+	isSeed := func(candidate topology.Peer) bool { return candidate.ID == 0 }
+	return !r.hasProbed && len(candidates) > 0 && !slices.ContainsFunc(candidates, isSeed)
+}
 
 // watchSlowLeader reports whether the target still replies as the leader. Its calls are then only slow, and probes of
 // all members would add to the load that delays them. One member per round reveals a successor that it does not know.
@@ -196,7 +215,7 @@ func (r *route) startProbe(p path) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), maxProbeDuration)
-	state.isInFlight, state.cancel = true, cancel
+	state.isInFlight, state.cancel, r.hasProbed = true, cancel, true
 	go func() {
 		defer cancel()
 		sentAt := time.Now()

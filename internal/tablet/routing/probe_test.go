@@ -181,3 +181,29 @@ func TestSlowMembersGetFewQuickProbes(t *testing.T) {
 	require.GreaterOrEqual(t, countProbes(time.Millisecond), int64(15))
 	require.LessOrEqual(t, countProbes(25*time.Millisecond), int64(4))
 }
+
+func TestFirstCallProbesOtherMembersOnlyIfOneIsLate(t *testing.T) {
+	runDelayedTablet(t, func(t *testing.T, delayed *delayedTablet) {
+		members, client := delayed.router.listCandidates(testTablet), delayed.router.client
+		// Each router selects its first member at random.
+		callWithNewRouter := func() (duration time.Duration, followerProbeCount int64) {
+			delayed.router = NewRouter(client, func(wire.ID) []topology.Peer { return members })
+			delayed.followerProbeCount.Store(0)
+			startedAt := time.Now()
+			delayed.makeCalls(t, 1)
+			duration = time.Since(startedAt)
+			time.Sleep(time.Minute)
+			return duration, delayed.followerProbeCount.Load()
+		}
+		delayed.setDelay(time.Millisecond)
+		for range 20 {
+			_, followerProbeCount := callWithNewRouter()
+			require.LessOrEqual(t, followerProbeCount, int64(1))
+		}
+		delayed.followerDelay.Store(int64(time.Second))
+		for range 20 {
+			duration, _ := callWithNewRouter()
+			require.Less(t, duration, 2*quickProbeInterval)
+		}
+	})
+}

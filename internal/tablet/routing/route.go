@@ -57,6 +57,9 @@ type route struct {
 	isMonitoring bool
 	probes       map[path]*probeState
 	outage       outage
+	hasProbed    bool
+	// deferredCandidates are those that the first round has left to the quick probes.
+	deferredCandidates []topology.Peer
 	// probedMemberIndex rotates the probes of watchSlowLeader over the members.
 	probedMemberIndex int
 	// probeRoundTrip is that of the probes that a leader has answered. Its timeout applies to calls.
