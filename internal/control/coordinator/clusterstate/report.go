@@ -16,6 +16,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 	"golang.org/x/sync/errgroup"
 
+	"restripe/internal/base/clock"
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
@@ -37,9 +38,13 @@ const (
 	maxExactReportSize = 2048
 	// boundedReportTimeout covers the election of a tablet's leader, and leaves the rest of 2 seconds to the client's
 	// connection and its copy of the map. Only a report with a late tablet takes that long.
-	boundedReportTimeout = 1200 * time.Millisecond
+	boundedReportTimeout = 1400 * time.Millisecond
+	// lastProbeTimeout is the part of boundedReportTimeout that two rounds of probes leave.
+	lastProbeTimeout = boundedReportTimeout - 2*liveness.RoundTimeout
 	// maxPassWait is the part of boundedReportTimeout in which a leader may replace an outdated summary.
 	maxPassWait = 700 * time.Millisecond
+	// repeatInterval separates two requests to a tablet whose answer has left something unknown.
+	repeatInterval = 100 * time.Millisecond
 	// exactStatusTimeout exceeds the time after which the router finds that a tablet has no quorum.
 	exactStatusTimeout = 10 * time.Second
 	// totalsCheckInterval bounds the age of the last known totals while nobody asks for the status.
@@ -180,8 +185,12 @@ func (r *Reporter) getBoundedReport(ctx context.Context, deadline time.Time, max
 	probes.Go(func() {
 		r.monitor.ProbeNodes(boundedCtx, clusterMap, r.monitor.ListUnansweredNodes(nodes, since), liveness.RoundTimeout)
 		r.monitor.ProbeThroughSecondaries(boundedCtx, clusterMap, r.monitor.ListUnansweredNodes(nodes, since))
+		// A delegate returns the answers that have missed its first call only with another.
+		r.monitor.ProbeNodes(boundedCtx, clusterMap, r.monitor.ListUnansweredNodes(nodes, since), lastProbeTimeout)
 	})
-	report, err := r.collectTabletReports(boundedCtx, clusterMap, publishedCollection)
+	mode := publishedCollection
+	mode.repeatsIncomplete = true
+	report, err := r.collectTabletReports(boundedCtx, clusterMap, mode)
 	probes.Wait()
 	report.SilentNodes, report.RestartedNodes = r.monitor.ListUnconfirmedNodes(nodes, since)
 	r.monitor.ConfirmCurrentMembers(boundedCtx, clusterMap, report.Memberships, report.SilentNodes, since)
@@ -201,6 +210,8 @@ type collectionMode struct {
 	usesPublishedSummaries bool
 	// mayOmitTablets makes a tablet that is unavailable or late a stale one, and not an error.
 	mayOmitTablets bool
+	// repeatsIncomplete asks a tablet again, until the context ends, while its answer leaves something unknown.
+	repeatsIncomplete bool
 }
 
 // filterError returns nil if err, the result of a call with ctx, only makes its tablet stale.
@@ -235,8 +246,12 @@ func (r *Reporter) collectTabletReports(
 	for index, id := range ids {
 		calls.Go(func() error {
 			failures[index] = syncErr
+			fetchReport := func() (reporting.TabletReport, error) { return r.fetchTabletReport(ctx, id, request) }
 			if syncErr == nil {
-				tabletReports[index], failures[index] = r.fetchTabletReport(ctx, id, request)
+				tabletReports[index], failures[index] = fetchReport()
+			}
+			if failures[index] == nil && mode.repeatsIncomplete {
+				tabletReports[index] = completeReport(ctx, clusterMap, tabletReports[index], fetchReport)
 			}
 			return mode.filterError(ctx, failures[index])
 		})
@@ -270,6 +285,28 @@ func (r *Reporter) collectTabletReports(
 	report.CertificateFailures, report.Disks = r.monitor.ListCertificateFailures(clusterMap), r.monitor.ListDiskReports(clusterMap)
 	report.MasterKeyFailures = r.monitor.ListMasterKeyFailures(clusterMap)
 	return report, nil
+}
+
+// completeReport replaces report by later ones while its summary is outdated, or a new leader awaits a voter that is up.
+// Both last only for some round trips. It returns the latest report if ctx ends or fetchReport fails.
+func completeReport(
+	ctx context.Context, clusterMap *cluster.Map, report reporting.TabletReport,
+	fetchReport func() (reporting.TabletReport, error),
+) reporting.TabletReport {
+	isAwaited := func(member tablet.Member) bool {
+		return member.IsVoter && member.IsAwaited && clusterMap.Nodes[member.Peer.ID].State == cluster.NodeUp
+	}
+	for report.IsOutdated || slices.ContainsFunc(report.Membership.Members, isAwaited) {
+		if clock.Sleep(ctx, repeatInterval) != nil {
+			break
+		}
+		next, err := fetchReport()
+		if err != nil {
+			break
+		}
+		report = next
+	}
+	return report
 }
 
 // fetchTabletReport records the totals of each answer at once, because another tablet may delay its caller.
