@@ -133,6 +133,11 @@ func (versions *keyVersions) locateSequence(id VersionID) (uint64, error) {
 
 // MergePages returns the first limit entries of pages. No page may have withheld one of those.
 func MergePages(pages []ListPage, limit int) (merged ListPage) {
+	entryCount := 0
+	for _, page := range pages {
+		entryCount += len(page.Entries)
+	}
+	merged.Entries = slices.Grow(merged.Entries, entryCount)
 	for _, page := range pages {
 		merged.Entries, merged.IsTruncated = append(merged.Entries, page.Entries...), merged.IsTruncated || page.IsTruncated
 	}

@@ -35,11 +35,18 @@ func (client *Client) KeepSpareConnections(ctx context.Context, peers map[qos.Cl
 	countPerPeer = min(countPerPeer, client.idle.idleLimit/max(len(keys), 1))
 	client.idle.setSpares(keys, countPerPeer)
 	limiter := rate.NewLimiter(spareDialsPerSecond, maxSpareDials)
+	// Usually no peer lacks one, so most are checked only here.
+	var incompleteKeys []poolKey
+	for key := range keys {
+		if client.idle.needsSpare(key, countPerPeer) {
+			incompleteKeys = append(incompleteKeys, key)
+		}
+	}
 	// Every peer gets its first connection before any gets a second. The order is random, so clients do not dial one server together.
 	for count := 1; count <= countPerPeer; count++ {
 		var dials errgroup.Group
 		dials.SetLimit(maxSpareDials)
-		for key := range keys {
+		for _, key := range incompleteKeys {
 			if client.Health.GetState(key.peer) == health.Healthy && client.idle.needsSpare(key, count) && limiter.Wait(ctx) == nil {
 				dials.Go(func() error { return client.dialSpare(ctx, key) })
 			}
