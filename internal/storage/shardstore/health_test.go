@@ -2,12 +2,16 @@ package shardstore_test
 
 import (
 	"os"
+	"path/filepath"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/base/errkind"
 	"restripe/internal/shard"
 	"restripe/internal/storage/shardstore"
 	"restripe/internal/storage/shardstore/memfs"
@@ -70,4 +74,61 @@ func (directory failingListDirectory) ListFiles() ([]string, error) {
 		return nil, syscall.EIO
 	}
 	return directory.Directory.ListFiles()
+}
+
+// probeDisk checks the disk once a second for 45 seconds, and returns the last result.
+func probeDisk(t *testing.T, store *shardstore.Store) (err error) {
+	for range 45 {
+		time.Sleep(time.Second)
+		err = store.CheckDisk(t.Context())
+	}
+	return err
+}
+
+func TestDiskWithoutRequestsIsSampled(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fileSystem := memfs.New()
+		store := openStore(t, shardstore.Options{Directory: "shards", FileSystem: fileSystem})
+		require.NoError(t, probeDisk(t, store))
+		require.Empty(t, fileSystem.ListFileStates())
+
+		fileSystem.SetInjector(failOperation(memfs.OperationSync, syscall.EIO))
+		require.ErrorIs(t, probeDisk(t, store), syscall.EIO)
+		fileSystem.SetInjector(nil)
+		require.NoError(t, probeDisk(t, store))
+
+		fileSystem.SetInjector(func(memfs.Operation, string) error {
+			<-t.Context().Done()
+			return nil
+		})
+		require.NoError(t, probeDisk(t, store), "a probe does not wait for a sample")
+		require.Greater(t, store.GetOldestCallAge(), 10*time.Second)
+	})
+}
+
+func TestStoreOpensBesideShardFileWithoutPermission(t *testing.T) {
+	fileSystem, ranges := memfs.New(), shard.NewRanges(0, 1)
+	store := openStore(t, newMemoryOptions(fileSystem))
+	require.NoError(t, writeBlocks(clientContext, store, dataID, ranges))
+	require.NoError(t, writeBlocks(clientContext, store, parityID, ranges))
+	require.NoError(t, store.Close())
+	fileSystem.SetInjector(func(operation memfs.Operation, path string) error {
+		if operation == memfs.OperationOpen && filepath.Base(path) == shardstore.GetFileName(dataID) {
+			return syscall.EACCES
+		}
+		return nil
+	})
+	store = openStore(t, newMemoryOptions(fileSystem))
+	require.NoError(t, readBlocks(clientContext, store, parityID, ranges))
+	requireKind(t, errkind.Corrupt, readBlocks(clientContext, store, dataID, ranges))
+}
+
+func TestStoreRefusesToOpenIfMostShardFilesLackPermission(t *testing.T) {
+	fileSystem := memfs.New()
+	store := openStore(t, newMemoryOptions(fileSystem))
+	require.NoError(t, writeBlocks(clientContext, store, dataID, shard.NewRanges(0, 1)))
+	require.NoError(t, store.Close())
+	fileSystem.SetInjector(failOperation(memfs.OperationOpen, syscall.EACCES))
+	_, err := shardstore.Open(newMemoryOptions(fileSystem))
+	require.ErrorContains(t, err, shardstore.GetFileName(dataID))
 }

@@ -166,3 +166,87 @@ func TestErasedJournalKeepsOnlyHeadersAndLosesNoWrite(t *testing.T) {
 	store = openStore(t, newJournalOptions(fileSystem))
 	require.NoError(t, readBlocks(scrubContext, store, dataID, shard.NewRanges(0, blockCount+1)))
 }
+
+func TestClientWriteKeepsRecordsAfterFailedOpen(t *testing.T) {
+	fileSystem := memfs.New()
+	store := openStore(t, crashWithJournaledWrites(t, fileSystem))
+	var hasFailed atomic.Bool
+	fileSystem.SetInjector(func(operation memfs.Operation, path string) error {
+		if operation == memfs.OperationOpen && strings.HasPrefix(path, "/mountpoint/") && hasFailed.CompareAndSwap(false, true) {
+			return syscall.EMFILE
+		}
+		return nil
+	})
+	require.Error(t, writeBlocks(clientContext, store, dataID, shard.NewRanges(2, 1)))
+	fileSystem.SetInjector(nil)
+	require.NoError(t, store.Close())
+	require.NoError(t, readBlocks(scrubContext, openStore(t, newJournalOptions(fileSystem)), dataID, shard.NewRanges(0, 2)))
+}
+
+func TestRepairProceedsAfterReserveShrinks(t *testing.T) {
+	fileSystem := memfs.New()
+	options := newJournalOptions(fileSystem)
+	options.ReservedBytes *= 64
+	store := openStore(t, options)
+	blockCount := int64(3 * journalFileBytes / shard.BlockSize)
+	for blockIndex := range blockCount {
+		require.NoError(t, writeBlocks(clientContext, store, dataID, shard.NewRanges(blockIndex, 1)))
+		require.NoError(t, writeBlocks(clientContext, store, parityID, shard.NewRanges(blockIndex, 1)))
+	}
+	fileSystem.Crash()
+	options = newJournalOptions(fileSystem)
+	options.Directory = "/mountpoint"
+	store = openStore(t, options)
+	require.NoError(t, writeBlocks(repairContext, store, dataID, shard.NewRanges(0, 1)))
+	require.NoError(t, store.Close())
+	require.NoError(t, readBlocks(scrubContext, openStore(t, newJournalOptions(fileSystem)), parityID, shard.NewRanges(0, blockCount)))
+}
+
+// writeBackRecorder sends the end offset of each WriteBack to a channel.
+type writeBackRecorder struct {
+	shardstore.FileSystem
+	shardstore.Directory
+	endOffsets chan int64
+}
+
+func (recorder writeBackRecorder) OpenDirectory(path string) (_ shardstore.Directory, err error) {
+	recorder.Directory, err = recorder.FileSystem.OpenDirectory(path)
+	return recorder, err
+}
+
+func (recorder writeBackRecorder) OpenFile(name string, mode shardstore.OpenMode) (shardstore.File, error) {
+	file, err := recorder.Directory.OpenFile(name, mode)
+	if err != nil {
+		return nil, err
+	}
+	return recordedFile{file, recorder.endOffsets}, nil
+}
+
+type recordedFile struct {
+	shardstore.File
+	endOffsets chan int64
+}
+
+func (file recordedFile) WriteBack(offset, length int64) { file.endOffsets <- offset + length }
+
+func TestCheckpointWritesALargeShardBackInSlices(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const chunkBlocks, chunkCount, sliceCount = 32, 32, 4
+		fileSystem := memfs.New()
+		recorder := writeBackRecorder{FileSystem: fileSystem, endOffsets: make(chan int64, chunkCount)}
+		options := newJournalOptions(fileSystem)
+		options.FileSystem, options.ReservedBytes = recorder, 64<<20
+		store := openStore(t, options)
+		for index := int64(chunkCount - 1); index >= 0; index-- {
+			require.NoError(t, writeBlocks(clientContext, store, dataID, shard.NewRanges(index*chunkBlocks, chunkBlocks)))
+		}
+		time.Sleep(time.Minute)
+		require.Len(t, recorder.endOffsets, sliceCount-1, "the sync takes the last slice")
+		for slice := int64(1); slice < sliceCount; slice++ {
+			require.Equal(t, shardstore.GetBlockOffset(slice*chunkCount*chunkBlocks/sliceCount), <-recorder.endOffsets)
+		}
+		for name, state := range fileSystem.ListFileStates() {
+			require.Equal(t, state.AllocatedBytes, state.DurableBytes, name)
+		}
+	})
+}
