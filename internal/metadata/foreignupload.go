@@ -108,7 +108,7 @@ func (pending *pendingContent) discardAssembly(transaction *tablet.Transaction, 
 	return segmentTable.DeletePrefix(transaction, content[:])
 }
 
-func (isGone UnreadableExtentCheck) prepareCompletion(
+func (isUnreadable UnreadableExtentCheck) prepareCompletion(
 	transaction *tablet.Transaction, request PreparationRequest,
 ) (Object, error) {
 	pending, err := requirePendingUpload(transaction, request.ContentAddress)
@@ -118,7 +118,7 @@ func (isGone UnreadableExtentCheck) prepareCompletion(
 	if err := pending.discardAssembly(transaction, request.Content, request.Fence); err != nil {
 		return Object{}, err
 	}
-	object, parts, err := isGone.assembleObject(transaction, request.CompleteUploadRequest, request.ChecksumScheme)
+	object, parts, err := isUnreadable.assembleObject(transaction, request.CompleteUploadRequest, request.ChecksumScheme)
 	if err != nil {
 		return Object{}, err
 	}
@@ -239,9 +239,9 @@ func repeatForeignCompletion(reader tablet.Reader, request CompleteUploadRequest
 	return receipt.repeatCompletion(reader, request)
 }
 
-func (isGone UnreadableExtentCheck) listForeignParts(reader tablet.Reader, request ListPartsRequest) (PartPage, error) {
+func (isUnreadable UnreadableExtentCheck) listForeignParts(reader tablet.Reader, request ListPartsRequest) (PartPage, error) {
 	if _, err := requirePendingUpload(reader, request.ContentAddress); err != nil {
 		return PartPage{}, err
 	}
-	return isGone.readPartPage(reader, request)
+	return isUnreadable.readPartPage(reader, request)
 }

@@ -71,7 +71,7 @@ func (s *homeScript) takeFence() int64 {
 func (s *homeScript) preparePart(fence int64, index int) (CompletionCommit, error) {
 	request := PreparationRequest{CompleteUploadRequest: CompleteUploadRequest{ContentAddress: s.upload}, Fence: fence}
 	request.Parts = []PartReference{{Number: index + 1, ETag: s.parts[index].Part.ETag}}
-	object, err := runUpdate(s.home, isNeverGone.prepareCompletion, request)
+	object, err := runUpdate(s.home, isNeverUnreadable.prepareCompletion, request)
 	return CompletionCommit{ContentAddress: s.upload, Fence: fence, Object: object}, err
 }
 

@@ -458,7 +458,7 @@ func (m *homeModel) completeForeignUpload(
 		return err
 	}
 	preparation := PreparationRequest{CompleteUploadRequest: request, Fence: upload.FencedAt}
-	prepared, err := runUpdate(m.tablets[upload.Home], isNeverGone.prepareCompletion, preparation)
+	prepared, err := runUpdate(m.tablets[upload.Home], isNeverUnreadable.prepareCompletion, preparation)
 	if err != nil {
 		return err
 	}

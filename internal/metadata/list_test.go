@@ -167,7 +167,7 @@ func startVersionedBucket(b *testing.B, keyCount, markerCount int) *routing.Rout
 	host, err := tablet.OpenHost(tablet.HostOptions{Directory: b.TempDir(), Self: endpoint.Peer, Server: endpoint.Server, Client: endpoint.Client})
 	require.NoError(b, err)
 	b.Cleanup(func() { require.NoError(b, host.Close()) })
-	RegisterHandlers(host, isNeverGone, nil)
+	RegisterHandlers(host, isNeverUnreadable, nil)
 	peers := []topology.Peer{endpoint.Peer}
 	require.NoError(b, tablet.Bootstrap(b.Context(), endpoint.Client, largeTabletID, peers))
 	require.Eventually(b, func() bool { return host.GetLeader(largeTabletID) != nil }, time.Minute, time.Millisecond)

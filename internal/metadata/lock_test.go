@@ -114,7 +114,7 @@ func TestWritersOfAnyTargetCannotMakeDeletionRunAgain(t *testing.T) {
 	var clients sync.WaitGroup
 	defer clients.Wait()
 	_, router = tablettest.StartLeaderWithRouter(t, func(host *tablet.Host) {
-		RegisterHandlers(host, isNeverGone, nil)
+		RegisterHandlers(host, isNeverUnreadable, nil)
 		handleWrite(host, nil, contendedDeletion, DeleteRequest.listLockKeys, func(transaction *tablet.Transaction, request DeleteRequest) (DeleteResponse, error) {
 			if runCount.Add(1) <= 3 {
 				// Unless the key is locked, this write commits between the deletion's read and its commit.

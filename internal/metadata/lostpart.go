@@ -17,8 +17,8 @@ const volumeScanThreshold = 4096
 
 // UnreadableExtentCheck reports whether too many nodes of extent are lost or replaced, and whether the return of nodes or a pending
 // decode may make it readable if it is not. Unless extent is packed, only its used slots may affect the result.
-// A packed extent is also gone if an undecodable block makes it unreadable.
-type UnreadableExtentCheck func(volume *volumemeta.Volume, extent shard.Extent) (isGone, mayRecover bool)
+// A packed extent is also unreadable if it touches an undecodable block.
+type UnreadableExtentCheck func(volume *volumemeta.Volume, extent shard.Extent) (isUnreadable, mayRecover bool)
 
 // partState is ordered by severity. A part has the highest state of its extents.
 type partState uint8
@@ -30,14 +30,14 @@ const (
 	partLost
 )
 
-// lostPartFinder finds the parts of an upload that have a gone extent, an undecodable block, or a row which a restore has found lost.
+// lostPartFinder finds the parts of an upload that have an unreadable extent, an undecodable block, or a row which a restore has found lost.
 // Their records stay, because a returning node or a later restore may bring the bytes back.
 type lostPartFinder struct {
 	reader       tablet.Reader
 	content      ContentID
 	volumes      map[shard.VolumeID]*volumemeta.Volume
 	isUnreadable UnreadableExtentCheck
-	// availableRows holds the kinds of unpacked rows that are not gone. An upload can have millions of rows.
+	// availableRows holds the kinds of unpacked rows that are readable. An upload can have millions of rows.
 	availableRows map[rowKind]bool
 	extentCount   int
 	// bodyStates is nil until findBodyStates has succeeded.
@@ -49,8 +49,8 @@ type rowKind struct {
 	usedSlots int
 }
 
-func newLostPartFinder(reader tablet.Reader, content ContentID, isGone UnreadableExtentCheck) *lostPartFinder {
-	return &lostPartFinder{reader: reader, content: content, volumes: map[shard.VolumeID]*volumemeta.Volume{}, isUnreadable: isGone, availableRows: map[rowKind]bool{}}
+func newLostPartFinder(reader tablet.Reader, content ContentID, isUnreadable UnreadableExtentCheck) *lostPartFinder {
+	return &lostPartFinder{reader: reader, content: content, volumes: map[shard.VolumeID]*volumemeta.Volume{}, isUnreadable: isUnreadable, availableRows: map[rowKind]bool{}}
 }
 
 func (finder *lostPartFinder) isPartLost(part Part) (bool, error) {
@@ -92,8 +92,8 @@ func (finder *lostPartFinder) getExtentState(extent shard.Extent) (partState, er
 	if !extent.IsPacked() && !isUndecodable && finder.availableRows[kind] {
 		return partStored, nil
 	}
-	switch isGone, mayRecover := finder.isUnreadable(volume, extent); {
-	case !isGone && !isUndecodable:
+	switch isUnreadable, mayRecover := finder.isUnreadable(volume, extent); {
+	case !isUnreadable && !isUndecodable:
 		finder.availableRows[kind] = finder.availableRows[kind] || !extent.IsPacked()
 		return partStored, nil
 	case mayRecover:
@@ -104,8 +104,8 @@ func (finder *lostPartFinder) getExtentState(extent shard.Extent) (partState, er
 
 // requireStoredParts fails with ErrInvalidPart if one of parts is lost, and with errkind.Unavailable if it needs nodes that may return. It adds
 // no condition to transaction, because each step of a wave rewrites a volume, and a loss that is found meanwhile counts as one after the completion.
-func requireStoredParts(transaction *tablet.Transaction, content ContentID, parts []Part, isGone UnreadableExtentCheck) error {
-	finder := newLostPartFinder(transaction.GetUnconditionalReader(), content, isGone)
+func requireStoredParts(transaction *tablet.Transaction, content ContentID, parts []Part, isUnreadable UnreadableExtentCheck) error {
+	finder := newLostPartFinder(transaction.GetUnconditionalReader(), content, isUnreadable)
 	for _, part := range parts {
 		switch state, err := finder.getPartState(part); {
 		case err != nil:
@@ -151,7 +151,7 @@ func (finder *lostPartFinder) findBodyStates() (map[BodyID]partState, error) {
 // listUnreadablePrefixes returns prefixes of MemberTable that cover every extent of volume that is not stored.
 func (finder *lostPartFinder) listUnreadablePrefixes(reader tablet.Reader, volume *volumemeta.Volume) (prefixes [][]byte, err error) {
 	// No row needs more nodes than one that uses every slot.
-	if isGone, _ := finder.isUnreadable(volume, shard.Extent{Length: int64(volume.Code.DataSlots) * shard.BlockSize}); isGone {
+	if isUnreadable, _ := finder.isUnreadable(volume, shard.Extent{Length: int64(volume.Code.DataSlots) * shard.BlockSize}); isUnreadable {
 		return [][]byte{volumemeta.NewVolumeKey(volume.ID)}, nil
 	}
 	var firstBlocks []int64

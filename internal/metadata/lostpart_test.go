@@ -18,19 +18,19 @@ import (
 
 // The handlers of a cluster without lost nodes.
 var (
-	isNeverGone               = UnreadableExtentCheck(func(*volumemeta.Volume, shard.Extent) (bool, bool) { return false, false })
-	completeUpload, listParts = isNeverGone.completeUpload, isNeverGone.listParts
+	isNeverUnreadable               = UnreadableExtentCheck(func(*volumemeta.Volume, shard.Extent) (bool, bool) { return false, false })
+	completeUpload, listParts = isNeverUnreadable.completeUpload, isNeverUnreadable.listParts
 )
 
 func TestPartOnGoneNodesIsNeitherListedNorCompleted(t *testing.T) {
 	f := newFixture(t)
 	upload, goneVolume := f.createUpload("key"), f.volume
-	isGone := UnreadableExtentCheck(func(volume *volumemeta.Volume, _ shard.Extent) (bool, bool) { return volume.ID == goneVolume, false })
+	isUnreadable := UnreadableExtentCheck(func(volume *volumemeta.Volume, _ shard.Extent) (bool, bool) { return volume.ID == goneVolume, false })
 	uploadAndComplete := func() error {
-		return applyUpdate(f, isGone.completeUpload, CompleteUploadRequest{upload, Completion{Parts: []PartReference{f.uploadPart(upload, 1, 1)}}})
+		return applyUpdate(f, isUnreadable.completeUpload, CompleteUploadRequest{upload, Completion{Parts: []PartReference{f.uploadPart(upload, 1, 1)}}})
 	}
 	require.ErrorIs(t, uploadAndComplete(), ErrInvalidPart)
-	page, err := runView(f, isGone.listParts, ListPartsRequest{ContentAddress: upload, Limit: 1})
+	page, err := runView(f, isUnreadable.listParts, ListPartsRequest{ContentAddress: upload, Limit: 1})
 	require.NoError(t, err)
 	require.Empty(t, page.Parts)
 	f.openVolume()
@@ -40,14 +40,14 @@ func TestPartOnGoneNodesIsNeitherListedNorCompleted(t *testing.T) {
 func TestPartOnNodesThatMayReturnIsListedAndItsCompletionIsRetryable(t *testing.T) {
 	f, areNodesLost := newFixture(t), true
 	upload := f.createUpload("key")
-	isGone := UnreadableExtentCheck(func(*volumemeta.Volume, shard.Extent) (bool, bool) { return areNodesLost, areNodesLost })
+	isUnreadable := UnreadableExtentCheck(func(*volumemeta.Volume, shard.Extent) (bool, bool) { return areNodesLost, areNodesLost })
 	request := CompleteUploadRequest{upload, Completion{Parts: []PartReference{f.uploadPart(upload, 1, 1)}}}
-	require.ErrorIs(t, applyUpdate(f, isGone.completeUpload, request), errkind.Unavailable)
-	page, err := runView(f, isGone.listParts, ListPartsRequest{ContentAddress: upload, Limit: 1})
+	require.ErrorIs(t, applyUpdate(f, isUnreadable.completeUpload, request), errkind.Unavailable)
+	page, err := runView(f, isUnreadable.listParts, ListPartsRequest{ContentAddress: upload, Limit: 1})
 	require.NoError(t, err)
 	require.Len(t, page.Parts, 1)
 	areNodesLost = false
-	require.NoError(t, applyUpdate(f, isGone.completeUpload, request))
+	require.NoError(t, applyUpdate(f, isUnreadable.completeUpload, request))
 }
 
 func TestPartCheckReadsBoundedExtentsUnlessAVolumeIsUnreadable(t *testing.T) {
@@ -61,17 +61,17 @@ func TestPartCheckReadsBoundedExtentsUnlessAVolumeIsUnreadable(t *testing.T) {
 		f.openVolume()
 		f.uploadPart(upload, index+1, slices.Repeat([]int64{1}, rowsPerPart)...)
 	}
-	requireCounts := func(isGone UnreadableExtentCheck, expectedPartCount, expectedExtentCount int) {
+	requireCounts := func(isUnreadable UnreadableExtentCheck, expectedPartCount, expectedExtentCount int) {
 		t.Helper()
 		readCounts := map[byte]int{}
 		page, err := runView(f, func(reader tablet.Reader, request ListPartsRequest) (PartPage, error) {
-			return isGone.listParts(metadatatest.CountingReader{Reader: reader, ReadCounts: readCounts}, request)
+			return isUnreadable.listParts(metadatatest.CountingReader{Reader: reader, ReadCounts: readCounts}, request)
 		}, ListPartsRequest{ContentAddress: upload, Limit: partCount})
 		require.NoError(t, err)
 		require.Len(t, page.Parts, expectedPartCount)
 		require.Equal(t, expectedExtentCount, readCounts[byte(volumemeta.ExtentTable)])
 	}
-	requireCounts(isNeverGone, partCount, volumeScanThreshold)
+	requireCounts(isNeverUnreadable, partCount, volumeScanThreshold)
 	const firstLostExtentNumber = (partCount-1)*rowsPerPart + 1
 	requireCounts(func(volume *volumemeta.Volume, _ shard.Extent) (bool, bool) { return volume.ID == f.volume, false }, partCount-1, firstLostExtentNumber)
 	volume := f.getVolumeState().Volume
@@ -80,7 +80,7 @@ func TestPartCheckReadsBoundedExtentsUnlessAVolumeIsUnreadable(t *testing.T) {
 		volumemeta.VolumeTable.Put(transaction, volumemeta.NewVolumeKey(volume.ID), volume)
 		return nil
 	})
-	requireCounts(isNeverGone, partCount-1, firstLostExtentNumber)
+	requireCounts(isNeverUnreadable, partCount-1, firstLostExtentNumber)
 }
 
 func TestLostPartIsNeitherListedNorCompleted(t *testing.T) {
@@ -171,16 +171,16 @@ func newLargeUpload(t *testing.T) *largeUpload {
 }
 
 // listPartsAndCountExtents returns the number of listed parts, and that of the extent records read.
-func (upload *largeUpload) listPartsAndCountExtents(isGone UnreadableExtentCheck) (partCount, extentCount int) {
+func (upload *largeUpload) listPartsAndCountExtents(isUnreadable UnreadableExtentCheck) (partCount, extentCount int) {
 	readCounts := map[byte]int{}
 	page, err := runView(upload.fixture, func(reader tablet.Reader, request ListPartsRequest) (PartPage, error) {
-		return isGone.listParts(metadatatest.CountingReader{Reader: reader, ReadCounts: readCounts}, request)
+		return isUnreadable.listParts(metadatatest.CountingReader{Reader: reader, ReadCounts: readCounts}, request)
 	}, ListPartsRequest{ContentAddress: upload.address, Limit: largePartCount})
 	require.NoError(upload.t, err)
 	return len(page.Parts), readCounts[byte(volumemeta.ExtentTable)]
 }
 
-func newGoneVolumeCheck(id shard.VolumeID, mayRecover bool) UnreadableExtentCheck {
+func newUnreadableVolumeCheck(id shard.VolumeID, mayRecover bool) UnreadableExtentCheck {
 	return func(volume *volumemeta.Volume, _ shard.Extent) (bool, bool) { return volume.ID == id, mayRecover }
 }
 
@@ -189,7 +189,7 @@ func TestPartCheckIgnoresUnrelatedUnreadableVolume(t *testing.T) {
 		t.Skip("slow")
 	}
 	upload := newLargeUpload(t)
-	partCount, extentCount := upload.listPartsAndCountExtents(newGoneVolumeCheck(upload.volumes[0], false))
+	partCount, extentCount := upload.listPartsAndCountExtents(newUnreadableVolumeCheck(upload.volumes[0], false))
 	require.Equal(t, largePartCount, partCount)
 	require.Equal(t, volumeScanThreshold, extentCount)
 }
@@ -200,15 +200,15 @@ func TestPartCheckFindsGonePartOfLargeUploadByItsMembers(t *testing.T) {
 	}
 	upload := newLargeUpload(t)
 	lastVolume, request := upload.volumes[largePartCount], CompleteUploadRequest{upload.address, Completion{Parts: upload.parts}}
-	partCount, extentCount := upload.listPartsAndCountExtents(newGoneVolumeCheck(lastVolume, false))
+	partCount, extentCount := upload.listPartsAndCountExtents(newUnreadableVolumeCheck(lastVolume, false))
 	require.Equal(t, largePartCount-1, partCount)
 	require.Equal(t, volumeScanThreshold+1, extentCount)
-	require.ErrorIs(t, applyUpdate(upload.fixture, newGoneVolumeCheck(lastVolume, false).completeUpload, request), ErrInvalidPart)
-	require.ErrorIs(t, applyUpdate(upload.fixture, newGoneVolumeCheck(lastVolume, true).completeUpload, request), errkind.Unavailable)
+	require.ErrorIs(t, applyUpdate(upload.fixture, newUnreadableVolumeCheck(lastVolume, false).completeUpload, request), ErrInvalidPart)
+	require.ErrorIs(t, applyUpdate(upload.fixture, newUnreadableVolumeCheck(lastVolume, true).completeUpload, request), errkind.Unavailable)
 	// The members of a replaced part stay until its garbage is freed.
 	upload.openVolume()
 	upload.parts[largePartCount-1] = upload.uploadPart(upload.address, largePartCount, 1)
-	require.NoError(t, applyUpdate(upload.fixture, newGoneVolumeCheck(lastVolume, false).completeUpload, request))
+	require.NoError(t, applyUpdate(upload.fixture, newUnreadableVolumeCheck(lastVolume, false).completeUpload, request))
 }
 
 func TestPartCheckFindsUnreadableRowOfLargeUploadByItsMembers(t *testing.T) {
@@ -236,7 +236,7 @@ func TestPartCheckFindsUnreadableRowOfLargeUploadByItsMembers(t *testing.T) {
 					volumemeta.VolumeTable.Put(transaction, volumemeta.NewVolumeKey(volume.ID), volume)
 					return err
 				})
-				partCount, extentCount := upload.listPartsAndCountExtents(isNeverGone)
+				partCount, extentCount := upload.listPartsAndCountExtents(isNeverUnreadable)
 				require.Equal(t, largePartCount-lostPartCount, partCount)
 				require.Equal(t, volumeScanThreshold+lostPartCount, extentCount)
 			}
@@ -258,7 +258,7 @@ func TestPartCheckReadsAllExtentsWhileMemberRecordsMayBeMissing(t *testing.T) {
 		volumemeta.MemberScanTable.Delete(transaction, nil)
 		return err
 	})
-	partCount, _ := upload.listPartsAndCountExtents(newGoneVolumeCheck(lastVolume, false))
+	partCount, _ := upload.listPartsAndCountExtents(newUnreadableVolumeCheck(lastVolume, false))
 	require.Equal(t, largePartCount-1, partCount)
 }
 
@@ -281,7 +281,7 @@ func TestPartCheckIgnoresUnrelatedUnreadableVolumeWithManyMembers(t *testing.T) 
 	})
 	require.Equal(t, largePartCount-1, partCount)
 	var violation error
-	if _, extentCount := upload.listPartsAndCountExtents(newGoneVolumeCheck(upload.volumes[0], false)); extentCount > volumeScanThreshold {
+	if _, extentCount := upload.listPartsAndCountExtents(newUnreadableVolumeCheck(upload.volumes[0], false)); extentCount > volumeScanThreshold {
 		violation = fmt.Errorf("the check has read %d extents, expected at most %d", extentCount, volumeScanThreshold)
 	}
 	knownbug.ExpectFailure(t, "F199", violation)

@@ -121,7 +121,7 @@ type CompleteUploadRequest struct {
 	Completion
 }
 
-func (isGone UnreadableExtentCheck) completeUpload(transaction *tablet.Transaction, request CompleteUploadRequest) (Object, error) {
+func (isUnreadable UnreadableExtentCheck) completeUpload(transaction *tablet.Transaction, request CompleteUploadRequest) (Object, error) {
 	upload, err := getUpload(transaction, request.ContentAddress)
 	switch {
 	case errors.Is(err, ErrNoSuchUpload):
@@ -131,7 +131,7 @@ func (isGone UnreadableExtentCheck) completeUpload(transaction *tablet.Transacti
 	case upload.Home != 0:
 		return Object{}, newForeignUploadError(request.ContentAddress)
 	}
-	object, parts, err := isGone.assembleObject(transaction, request, upload.ChecksumScheme)
+	object, parts, err := isUnreadable.assembleObject(transaction, request, upload.ChecksumScheme)
 	if err != nil {
 		return Object{}, err
 	}
@@ -144,7 +144,7 @@ func (isGone UnreadableExtentCheck) completeUpload(transaction *tablet.Transacti
 
 // assembleObject checks the selected parts, and adds a segment that locates each by object offset. It returns the fields
 // of the version that depend on them.
-func (isGone UnreadableExtentCheck) assembleObject(
+func (isUnreadable UnreadableExtentCheck) assembleObject(
 	transaction *tablet.Transaction, request CompleteUploadRequest, scheme ChecksumScheme,
 ) (object Object, parts partDivision, err error) {
 	object = Object{Content: request.Content, PartCount: len(request.Parts)}
@@ -158,7 +158,7 @@ func (isGone UnreadableExtentCheck) assembleObject(
 	if parts.selected, parts.unused, err = request.selectParts(uploaded); err != nil {
 		return object, parts, err
 	}
-	if err := requireStoredParts(transaction, request.Content, parts.selected, isGone); err != nil {
+	if err := requireStoredParts(transaction, request.Content, parts.selected, isUnreadable); err != nil {
 		return object, parts, err
 	}
 	for _, part := range parts.selected {
@@ -245,7 +245,7 @@ type PartPage struct {
 	Home tablet.ID `cbor:",omitempty"`
 }
 
-func (isGone UnreadableExtentCheck) listParts(reader tablet.Reader, request ListPartsRequest) (PartPage, error) {
+func (isUnreadable UnreadableExtentCheck) listParts(reader tablet.Reader, request ListPartsRequest) (PartPage, error) {
 	if err := requireOwnedKey(reader, request.ObjectAddress); err != nil {
 		return PartPage{}, err
 	}
@@ -253,15 +253,15 @@ func (isGone UnreadableExtentCheck) listParts(reader tablet.Reader, request List
 	if err != nil || upload.Home != 0 {
 		return PartPage{ChecksumScheme: upload.ChecksumScheme, StorageClass: upload.Attributes.StorageClass, Home: upload.Home}, err
 	}
-	page, err := isGone.readPartPage(reader, request)
+	page, err := isUnreadable.readPartPage(reader, request)
 	page.ChecksumScheme, page.StorageClass = upload.ChecksumScheme, upload.Attributes.StorageClass
 	return page, err
 }
 
-func (isGone UnreadableExtentCheck) readPartPage(reader tablet.Reader, request ListPartsRequest) (PartPage, error) {
+func (isUnreadable UnreadableExtentCheck) readPartPage(reader tablet.Reader, request ListPartsRequest) (PartPage, error) {
 	limit := request.Limit
 	request.Limit++
-	parts, err := scanFilteredParts(reader, request, newLostPartFinder(reader, request.Content, isGone).isPartLost)
+	parts, err := scanFilteredParts(reader, request, newLostPartFinder(reader, request.Content, isUnreadable).isPartLost)
 	return PartPage{Parts: parts[:min(len(parts), limit)], IsTruncated: len(parts) > limit}, err
 }
 

@@ -22,7 +22,7 @@ const (
 //
 // The tag of a data block is a checksum of its payload, volume, slot and block index. Erasure coding
 // runs over the whole buffer, so the tag of a parity block is the parity of the data tags. A decoded
-// data block therefore arrives with its original checksum, even when its own shard is gone.
+// data block therefore arrives with its original checksum, even when its own shard is lost.
 type Buffer []byte
 
 // GetBufferSize returns the length in bytes of a Buffer of blockCount blocks.

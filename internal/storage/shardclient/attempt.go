@@ -204,7 +204,7 @@ func (current *attempt) dropUnreachableSources(ctx context.Context) bool {
 // late. So such a plan needs a node that is the cause, or an input that is overdue even for a busy reader.
 // On a congested link, that applies to every plan.
 func (current *attempt) addHedge(ctx context.Context) {
-	plan, err := current.findPlan(current.isTrusted, current.isPrompt, current.hasNoLateInput)
+	plan, err := current.findPlan(current.isTrusted, current.isResponsive, current.hasNoLateInput)
 	if err != nil {
 		// Too many inputs are late to avoid them all, and a probe of each would need another connection.
 		return
@@ -270,7 +270,7 @@ func (current *attempt) releaseMemory() {
 
 // isTrusted accepts a slow source in a build, because a plan without it would move more bytes.
 func (current *attempt) isTrusted(source storage.Location) bool {
-	if !current.isPrompt(source) {
+	if !current.isResponsive(source) {
 		return false
 	}
 	state := current.client.rpc.Health.GetState(source.Peer)
@@ -282,7 +282,7 @@ func (current *attempt) isCauseOfDelay(source storage.Location) bool {
 	return source.IsDown || current.client.rpc.Health.IsCauseOfDelay(source.Peer)
 }
 
-func (current *attempt) isPrompt(source storage.Location) bool {
+func (current *attempt) isResponsive(source storage.Location) bool {
 	return !source.IsDown && current.hasNoLateInput(source)
 }
 

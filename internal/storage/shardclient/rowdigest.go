@@ -97,7 +97,7 @@ func (client *Client) readWithDigest(ctx context.Context, request DataRequest) (
 	return results, err
 }
 
-// readWholeChunks is the last resort of a read whose digest has failed. One lost entry spoils the sum over its whole
+// readWholeChunks is the last resort of a read whose digest has failed. One lost entry invalidates the sum over its whole
 // chunk, so more chunks can fail than any codeword has erasures. Here each block is decoded by itself, and the digest is checked last.
 func (client *Client) readWholeChunks(ctx context.Context, request DataRequest, check *digestCheck) (results []shard.Buffer, err error) {
 	whole := request

@@ -10,7 +10,7 @@ import (
 )
 
 var (
-	// dataLossErrors mean that stored bytes are gone. ext4 and XFS report damaged metadata as EUCLEAN or EBADMSG.
+	// dataLossErrors mean that stored bytes are lost. ext4 and XFS report damaged metadata as EUCLEAN or EBADMSG.
 	dataLossErrors = []error{syscall.ENOENT, syscall.EIO, syscall.EUCLEAN, syscall.EBADMSG, syscall.ENODATA, io.ErrUnexpectedEOF}
 	// accessErrors mean that a file stays unusable until an administrator changes it.
 	accessErrors  = []error{syscall.EACCES, syscall.EPERM, syscall.EISDIR, syscall.ELOOP}

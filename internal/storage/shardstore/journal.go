@@ -26,7 +26,7 @@ const (
 )
 
 var (
-	errJournalFull     = errors.New("the journal has no room")
+	errJournalFull     = errors.New("the journal is full")
 	errJournalDetached = errors.New("the journal directory has been removed, unmounted or replaced")
 )
 

@@ -47,23 +47,23 @@ func ExpireRecords[Record any](
 	isExpired func(tablet.Reader, []byte, Record) (bool, error), discard func(*tablet.Transaction, Row[Record]),
 ) error {
 	return ScanPages(ctx, leader, records, func(rows []Row[Record]) (bool, error) {
-		// A repeated run does not read a spared record again, so a client that keeps it active causes at most one more conflict.
-		isSpared := make([]bool, len(rows))
+		// A repeated run does not read a retained record again, so a client that keeps it active causes at most one more conflict.
+		isRetained := make([]bool, len(rows))
 		return true, tablet.UpdateLocally(ctx, leader, "", func(transaction *tablet.Transaction) error {
 			for index, row := range rows {
-				if isSpared[index] {
+				if isRetained[index] {
 					continue
 				}
 				// Reading only the candidates keeps renewals of the other records from causing conflicts.
 				if isCandidate, err := isExpired(transaction, row.Key, row.Record); err != nil {
 					return err
 				} else if !isCandidate {
-					isSpared[index] = true
+					isRetained[index] = true
 					continue
 				}
 				if version, err := records.GetVersion(transaction, row.Key); err != nil {
 					return err
-				} else if isSpared[index] = version != row.Version; !isSpared[index] {
+				} else if isRetained[index] = version != row.Version; !isRetained[index] {
 					discard(transaction, row)
 				}
 			}
