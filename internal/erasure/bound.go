@@ -6,8 +6,9 @@ type AccessBound struct {
 	DiskWrite int `json:"disk_write"`
 }
 
-// GetAccessBound returns the bound of Maturana, Mukka and Rashmi (arXiv 2006.03042) for linear MDS codes between two valid
-// profiles. Its model writes all new parity unless the data count is unchanged, so the Nested basis can be below it.
+// GetAccessBound returns the bound of Maturana, Mukka and Rashmi (arXiv 2006.03042) for linear MDS codes between two
+// valid profiles. Its model writes all new parity unless the data count is unchanged, so the Nested basis can be below
+// it.
 func (code Code) GetAccessBound(from, to Profile) AccessBound {
 	finalStripeCount := code.DataSlots / to.DataCount
 	if from.DataCount == to.DataCount {

@@ -28,13 +28,19 @@ func TestCostsBesideAccessBounds(t *testing.T) {
 	} {
 		nested, separate := Code{test.dataSlots, 3, Nested}, Code{test.dataSlots, 3, Separate}
 		require.Equal(t, []any{test.nested, test.separate, test.bound}, []any{
-			nested.GetConversionCost(test.from, test.to, test.dataSlots), separate.GetConversionCost(test.from, test.to, test.dataSlots),
+			nested.GetConversionCost(
+				test.from,
+				test.to,
+				test.dataSlots,
+			),
+			separate.GetConversionCost(test.from, test.to, test.dataSlots),
 			nested.GetAccessBound(test.from, test.to),
 		}, "%s to %s", test.from, test.to)
 	}
 }
 
-// The Separate basis is within the published model, so it must never beat the bound. It must meet it in the merge and split regimes.
+// The Separate basis is within the published model, so it must never beat the bound. It must meet it in the merge and
+// split regimes.
 func TestSeparateBasisMeetsAccessBound(t *testing.T) {
 	for _, code := range []Code{{12, 4, Separate}, {24, 3, Separate}} {
 		for _, from := range code.ListProfiles() {

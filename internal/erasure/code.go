@@ -72,13 +72,22 @@ func (code Code) ValidateProfile(profile Profile) error {
 			profile, profile.DataCount, code.DataSlots)
 	}
 	if profile.ParityCount < 1 || profile.ParityCount > code.ParitySlots {
-		return errkind.Invalid.Errorf("profile %s: parity count %d must be between 1 and the cluster's parity slot count %d, "+
-			"which `restripe settings --parity-slots` raises up to %d",
-			profile, profile.ParityCount, code.ParitySlots, MaxParitySlots)
+		return errkind.Invalid.Errorf(
+			"profile %s: parity count %d must be between 1 and the cluster's parity slot count %d, "+
+				"which `restripe settings --parity-slots` raises up to %d",
+			profile,
+			profile.ParityCount,
+			code.ParitySlots,
+			MaxParitySlots,
+		)
 	}
 	if limit := getMaxDataCount(profile.ParityCount); profile.DataCount > limit {
-		return errkind.Invalid.Errorf("profile %s is not MDS (some losses of %d chunks are undecodable): the data count must be at most %d",
-			profile, profile.ParityCount, limit)
+		return errkind.Invalid.Errorf(
+			"profile %s is not MDS (some losses of %d chunks are undecodable): the data count must be at most %d",
+			profile,
+			profile.ParityCount,
+			limit,
+		)
 	}
 	return nil
 }

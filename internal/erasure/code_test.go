@@ -50,7 +50,11 @@ func TestStoredEncodingsAreStable(t *testing.T) {
 }
 
 func TestListRoles(t *testing.T) {
-	require.Equal(t, "[d00 d01 d02 d03 p0-00-04 p0-02-04 p1-00-04 p1-02-04]", fmt.Sprint(Code{4, 3, Nested}.ListRoles(Profile{2, 2})))
+	require.Equal(
+		t,
+		"[d00 d01 d02 d03 p0-00-04 p0-02-04 p1-00-04 p1-02-04]",
+		fmt.Sprint(Code{4, 3, Nested}.ListRoles(Profile{2, 2})),
+	)
 	require.Equal(t, "[d00 d01 d02 d03 p0-00-02 p0-02-04]", fmt.Sprint(Code{4, 3, Separate}.ListRoles(Profile{2, 1})))
 	require.Equal(t, 7, nestedCode.GetSlot(NewDataRole(7)))
 	require.Equal(t, 14, nestedCode.GetSlot(NewParityRole(2, 6, 12)))

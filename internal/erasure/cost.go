@@ -13,7 +13,8 @@ type Cost struct {
 }
 
 // assignCost sets plan.Cost and plan.ComputeNodes. A source is read once per input that uses it, and once per
-// target node that uses it, other than for the outputs of FindSharedInput. An input or value that stays on the compute node costs no network.
+// target node that uses it, other than for the outputs of FindSharedInput. An input or value that stays on the compute
+// node costs no network.
 func (p *planner) assignCost(plan *Plan) {
 	plan.Cost = Cost{DiskWrite: len(plan.Outputs)}
 	// endpoints has the node that sends each input and the node that receives each value.

@@ -42,7 +42,15 @@ func TestEveryNodePattern(t *testing.T) {
 				sources := slices.DeleteFunc(slices.Clone(shards), func(shard Shard) bool { return lost>>(shard.Node-1)&1 == 1 })
 				require.Equal(t, worstStripeLoss <= 3, decodeRow(t, sources), "%s %s, lost nodes %015b", code.Basis, profile, lost)
 				if bits.OnesCount(lost) <= 7 {
-					require.Equal(t, max(3-worstStripeLoss, -1), GetFaultTolerance(sources, 12), "%s %s, lost nodes %015b", code.Basis, profile, lost)
+					require.Equal(
+						t,
+						max(3-worstStripeLoss, -1),
+						GetFaultTolerance(sources, 12),
+						"%s %s, lost nodes %015b",
+						code.Basis,
+						profile,
+						lost,
+					)
 				}
 			}
 		}

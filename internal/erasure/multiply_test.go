@@ -91,7 +91,15 @@ func BenchmarkEncode(b *testing.B) {
 		for _, blockCount := range []int{1, 16, 256, 1024} {
 			b.Run(fmt.Sprintf("%s/%dKiB", benchmark.name, 4*blockCount), func(b *testing.B) {
 				random, byteCount := rand.New(rand.NewPCG(17, 18)), blockCount*4104
-				data, outputs := newRandomChunks(random, benchmark.inputCount, byteCount), newRandomChunks(random, len(benchmark.roles), byteCount)
+				data, outputs := newRandomChunks(
+					random,
+					benchmark.inputCount,
+					byteCount,
+				), newRandomChunks(
+					random,
+					len(benchmark.roles),
+					byteCount,
+				)
 				b.SetBytes(int64(benchmark.inputCount * byteCount))
 				for b.Loop() {
 					Encode(benchmark.roles, data, outputs)

@@ -67,7 +67,8 @@ type Plan struct {
 }
 
 // NewPlan returns the plan with the fewest network chunks, then the fewest disk reads, among one candidate per
-// source order of listSourceOrders. It fails with ErrUndecodable exactly if a target is outside the span of the sources.
+// source order of listSourceOrders. It fails with ErrUndecodable exactly if a target is outside the span of the
+// sources.
 func NewPlan(request Request) (*Plan, error) {
 	if err := request.validate(); err != nil {
 		return nil, err

@@ -33,7 +33,13 @@ func TestConversionCosts(t *testing.T) {
 		{wideProfile, narrowProfile, 0, Cost{}, Cost{}},
 	} {
 		require.Equal(t, test.nested, nestedCode.GetConversionCost(test.from, test.to, test.usedSlots), "nested %+v", test)
-		require.Equal(t, test.separate, separateCode.GetConversionCost(test.from, test.to, test.usedSlots), "separate %+v", test)
+		require.Equal(
+			t,
+			test.separate,
+			separateCode.GetConversionCost(test.from, test.to, test.usedSlots),
+			"separate %+v",
+			test,
+		)
 	}
 }
 
@@ -152,7 +158,10 @@ func TestDegradedReadCosts(t *testing.T) {
 		{nestedCode, wideProfile, 12, []int{0}, Cost{12, 1, 12}},
 		{separateCode, narrowProfile, 12, []int{0}, Cost{6, 1, 6}},
 	} {
-		request := newReadRequest(removeSlots(test.code.listShards(test.profile), test.lostSlots...), test.usedSlots, test.lostSlots...)
+		request := newReadRequest(
+			removeSlots(test.code.listShards(test.profile), test.lostSlots...),
+			test.usedSlots,
+			test.lostSlots...)
 		plan := requireCorrectPlan(t, request)
 		require.Equal(t, test.expected, plan.Cost, "%+v", test)
 		require.Equal(t, []uint64{gatewayNode}, plan.ComputeNodes)
@@ -165,7 +174,14 @@ func TestDegradedReadStaysInItsStripeInAnySourceOrder(t *testing.T) {
 		code, slot := defaultCodes[random.IntN(2)], random.IntN(12)
 		sources := removeSlots(code.listShards(narrowProfile), slot, random.IntN(15), random.IntN(15))
 		random.Shuffle(len(sources), func(left, right int) { sources[left], sources[right] = sources[right], sources[left] })
-		require.Equal(t, 6, requireCorrectPlan(t, newReadRequest(sources, 12, slot)).Cost.Network, "slot %d from %v", slot, sources)
+		require.Equal(
+			t,
+			6,
+			requireCorrectPlan(t, newReadRequest(sources, 12, slot)).Cost.Network,
+			"slot %d from %v",
+			slot,
+			sources,
+		)
 	}
 }
 
@@ -195,7 +211,11 @@ func TestRelocationIsACopy(t *testing.T) {
 			}
 		}
 	}
-	merged := Request{Sources: separateCode.listShards(narrowProfile), Targets: []Shard{{NewParityRole(2, 0, 12), spareNode}}, UsedSlots: 12}
+	merged := Request{
+		Sources:   separateCode.listShards(narrowProfile),
+		Targets:   []Shard{{NewParityRole(2, 0, 12), spareNode}},
+		UsedSlots: 12,
+	}
 	require.Equal(t, Cost{2, 1, 1}, requireCorrectPlan(t, merged).Cost, "the old node merges before it sends")
 }
 
@@ -242,7 +262,16 @@ func TestConvertedParityEqualsEncodedParity(t *testing.T) {
 				maps.Copy(store, executePlan(t, request, plan, store))
 				retained := code.listShards(to)
 				maps.DeleteFunc(store, func(shard Shard, _ []byte) bool { return !slices.Contains(retained, shard) })
-				require.Equal(t, newChunkStore(retained, data), store, "%+v from %s to %s, %d used slots", code, sequence[step], to, usedSlots)
+				require.Equal(
+					t,
+					newChunkStore(retained, data),
+					store,
+					"%+v from %s to %s, %d used slots",
+					code,
+					sequence[step],
+					to,
+					usedSlots,
+				)
 			}
 		}
 	}

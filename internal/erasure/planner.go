@@ -66,7 +66,10 @@ func findGroup(groups []nodeGroup, node uint64) int {
 }
 
 func (p *planner) hasLocalSources() bool {
-	return slices.ContainsFunc(p.targetGroups, func(group nodeGroup) bool { return findGroup(p.sourceGroups, group.node) >= 0 })
+	return slices.ContainsFunc(
+		p.targetGroups,
+		func(group nodeGroup) bool { return findGroup(p.sourceGroups, group.node) >= 0 },
+	)
 }
 
 func (p *planner) buildPlan(order []int, deriveLocally bool) (*Plan, error) {
@@ -193,7 +196,8 @@ func listTerms(coefficients []byte, indexes []int) []Term {
 	return terms
 }
 
-// isSourceRequired reports whether a value depends on source. The baseline also reads the first copy of every data slot.
+// isSourceRequired reports whether a value depends on source. The baseline also reads the first copy of every data
+// slot.
 func (p *planner) isSourceRequired(source int, values [][]byte) bool {
 	if role := p.Sources[source].Role; p.Reencode && role.IsData() {
 		return source == slices.IndexFunc(p.Sources, func(shard Shard) bool { return shard.Role == role })

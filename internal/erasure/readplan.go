@@ -9,8 +9,9 @@ type readPlanResult struct {
 	err  error
 }
 
-// GetReadPlan is NewPlan for targets that are all on request.ComputeNode, which holds no source. Such a plan depends only on
-// the roles and on which sources share a node, so it is cached. The caller must not change it, and must not use its node numbers.
+// GetReadPlan is NewPlan for targets that are all on request.ComputeNode, which holds no source. Such a plan depends
+// only on the roles and on which sources share a node, so it is cached. The caller must not change it, and must not use
+// its node numbers.
 func GetReadPlan(request Request) (*Plan, error) {
 	key := make([]byte, 0, 2+5*len(request.Sources)+3*len(request.Targets))
 	key = append(key, byte(request.UsedSlots), byte(len(request.Targets)))

@@ -35,7 +35,22 @@ func TestCachedReadPlanEqualsNewPlanInCost(t *testing.T) {
 }
 
 func BenchmarkReadPlan(b *testing.B) {
-	request := newReadRequest(removeSlots(nestedCode.listShards(narrowProfile), 0), 12, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11)
+	request := newReadRequest(
+		removeSlots(nestedCode.listShards(narrowProfile), 0),
+		12,
+		0,
+		1,
+		2,
+		3,
+		4,
+		5,
+		6,
+		7,
+		8,
+		9,
+		10,
+		11,
+	)
 	for name, makePlan := range map[string]func(Request) (*Plan, error){"new": NewPlan, "cached": GetReadPlan} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {

@@ -133,7 +133,12 @@ func executePlan(t *testing.T, request Request, plan *Plan, store chunkStore) ch
 		values[row] = make([]byte, testChunkBytes)
 	}
 	for column, input := range plan.Inputs {
-		chunk := addTerms(t, make([]byte, testChunkBytes), input.Terms, func(index int) []byte { return readSource(input.Node, index) })
+		chunk := addTerms(
+			t,
+			make([]byte, testChunkBytes),
+			input.Terms,
+			func(index int) []byte { return readSource(input.Node, index) },
+		)
 		for row, value := range values {
 			addScaledReference(value, plan.Matrix[row][column], chunk)
 		}
@@ -141,7 +146,12 @@ func executePlan(t *testing.T, request Request, plan *Plan, store chunkStore) ch
 	results := chunkStore{}
 	for _, output := range plan.Outputs {
 		target := request.Targets[output.Target]
-		sum := addTerms(t, make([]byte, testChunkBytes), output.SourceTerms, func(index int) []byte { return readSource(target.Node, index) })
+		sum := addTerms(
+			t,
+			make([]byte, testChunkBytes),
+			output.SourceTerms,
+			func(index int) []byte { return readSource(target.Node, index) },
+		)
 		results[target] = addTerms(t, sum, output.ValueTerms, func(index int) []byte { return values[index] })
 	}
 	require.Equal(t, len(plan.Inputs) == 0, len(plan.ComputeNodes) == 0)
@@ -184,7 +194,11 @@ func measureCost(request Request, plan *Plan, computeNode uint64) Cost {
 			}
 		}
 	}
-	return Cost{DiskRead: cost.DiskRead + len(localReads), DiskWrite: len(plan.Outputs), Network: cost.Network + len(sentValues)}
+	return Cost{
+		DiskRead:  cost.DiskRead + len(localReads),
+		DiskWrite: len(plan.Outputs),
+		Network:   cost.Network + len(sentValues),
+	}
 }
 
 // requireCorrectPlan plans request, executes it on random bytes, and compares with directly encoded targets.
@@ -193,8 +207,13 @@ func requireCorrectPlan(t *testing.T, request Request) *Plan {
 	plan, err := NewPlan(request)
 	require.NoError(t, err)
 	data := newRandomChunks(rand.New(rand.NewPCG(1, 2)), request.UsedSlots, testChunkBytes)
-	require.Equal(t, newChunkStore(request.Targets, data), executePlan(t, request, plan, newChunkStore(request.Sources, data)),
-		"request %+v", request)
+	require.Equal(
+		t,
+		newChunkStore(request.Targets, data),
+		executePlan(t, request, plan, newChunkStore(request.Sources, data)),
+		"request %+v",
+		request,
+	)
 	return plan
 }
 
@@ -205,7 +224,10 @@ func newConversionRequest(code Code, from, to Profile, usedSlots int) Request {
 }
 
 func removeSlots(shards []Shard, slots ...int) []Shard {
-	return slices.DeleteFunc(slices.Clone(shards), func(shard Shard) bool { return slices.Contains(slots, int(shard.Node)-1) })
+	return slices.DeleteFunc(
+		slices.Clone(shards),
+		func(shard Shard) bool { return slices.Contains(slots, int(shard.Node)-1) },
+	)
 }
 
 func newReadRequest(sources []Shard, usedSlots int, slots ...int) Request {

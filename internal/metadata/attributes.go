@@ -53,7 +53,11 @@ func changeAttribute(transaction *tablet.Transaction, request AttributeRequest) 
 	case request.Field == TagsAttribute:
 		attributes.Tags = request.Values.Tags
 	case request.Field == RetentionAttribute:
-		err = attributes.Retention.CheckReplacement(request.Values.Retention, transaction.GetTime(), request.BypassesGovernance)
+		err = attributes.Retention.CheckReplacement(
+			request.Values.Retention,
+			transaction.GetTime(),
+			request.BypassesGovernance,
+		)
 		attributes.Retention = request.Values.Retention
 	case request.Field == LegalHoldAttribute:
 		attributes.LegalHold = request.Values.LegalHold

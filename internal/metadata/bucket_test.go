@@ -45,12 +45,20 @@ type gatewayStep func() error
 func (f *fixture) newDeletionScript(bucket bucketmeta.Bucket, isDeleted *bool) []gatewayStep {
 	return []gatewayStep{
 		func() (err error) {
-			bucket, err = runUpdate(f, bucketmeta.ApplyDeletionStep, bucketmeta.DeletionRequest{Bucket: bucket, Step: bucketmeta.BeginDeletion})
+			bucket, err = runUpdate(
+				f,
+				bucketmeta.ApplyDeletionStep,
+				bucketmeta.DeletionRequest{Bucket: bucket, Step: bucketmeta.BeginDeletion},
+			)
 			return err
 		},
 		func() error { return f.updateMarker(CloseMarker, bucket.DeletionEpoch) },
 		func() error {
-			err := applyUpdate(f, bucketmeta.ApplyDeletionStep, bucketmeta.DeletionRequest{Bucket: bucket, Step: bucketmeta.FinishDeletion})
+			err := applyUpdate(
+				f,
+				bucketmeta.ApplyDeletionStep,
+				bucketmeta.DeletionRequest{Bucket: bucket, Step: bucketmeta.FinishDeletion},
+			)
 			*isDeleted = *isDeleted || err == nil
 			return err
 		},
@@ -60,7 +68,11 @@ func (f *fixture) newDeletionScript(bucket bucketmeta.Bucket, isDeleted *bool) [
 func (f *fixture) newWriteScript(bucket bucketmeta.Bucket, isWritten *bool) []gatewayStep {
 	return []gatewayStep{
 		func() (err error) {
-			bucket, err = runUpdate(f, bucketmeta.ApplyDeletionStep, bucketmeta.DeletionRequest{Bucket: bucket, Step: bucketmeta.CancelDeletion})
+			bucket, err = runUpdate(
+				f,
+				bucketmeta.ApplyDeletionStep,
+				bucketmeta.DeletionRequest{Bucket: bucket, Step: bucketmeta.CancelDeletion},
+			)
 			return err
 		},
 		func() error { return f.updateMarker(ReopenMarker, bucket.DeletionEpoch) },

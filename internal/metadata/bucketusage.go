@@ -64,7 +64,12 @@ func (usage *BucketUsage) countVersion(version Object, versionCount int64) {
 	usage.VersionCount += versionCount
 }
 
-func newCounterKey(counters table.Table[int64], bucket bucketmeta.BucketID, counter usageCounter, upload []byte) []byte {
+func newCounterKey(
+	counters table.Table[int64],
+	bucket bucketmeta.BucketID,
+	counter usageCounter,
+	upload []byte,
+) []byte {
 	return counters.NewKey(slices.Concat(bucket[:], []byte{byte(counter)}, upload))
 }
 

@@ -30,29 +30,33 @@ func scanVersions(reader tablet.Reader, visit func(ObjectAddress, Object) (bool,
 
 // sumRecords computes from the versions and parts what the counters must hold.
 func (f *fixture) sumRecords() map[bucketmeta.BucketID]BucketUsage {
-	usages, err := tablet.View(f.t.Context(), f.leader, func(reader tablet.Reader) (map[bucketmeta.BucketID]BucketUsage, error) {
-		usages := map[bucketmeta.BucketID]BucketUsage{}
-		addUsage := func(bucket bucketmeta.BucketID, added BucketUsage) {
-			added.AddUsage(usages[bucket], 1)
-			usages[bucket] = added
-		}
-		err := scanVersions(reader, func(address ObjectAddress, version Object) (bool, error) {
-			if version.IsDeleteMarker {
-				addUsage(address.Bucket, BucketUsage{DeleteMarkerCount: 1})
-			} else {
-				addUsage(address.Bucket, BucketUsage{LogicalBytes: version.Size, VersionCount: 1})
+	usages, err := tablet.View(
+		f.t.Context(),
+		f.leader,
+		func(reader tablet.Reader) (map[bucketmeta.BucketID]BucketUsage, error) {
+			usages := map[bucketmeta.BucketID]BucketUsage{}
+			addUsage := func(bucket bucketmeta.BucketID, added BucketUsage) {
+				added.AddUsage(usages[bucket], 1)
+				usages[bucket] = added
 			}
-			return true, nil
-		})
-		require.NoError(f.t, err)
-		return usages, uploadTable.Scan(reader, table.Span{}, func(upload table.Row[Upload]) (bool, error) {
-			span := table.Span{Prefix: upload.Record.ID[:]}
-			return true, partTable.Scan(reader, span, func(part table.Row[Part]) (bool, error) {
-				addUsage(bucketmeta.BucketID(upload.Key), BucketUsage{PartBytes: part.Record.Size, PartCount: 1})
+			err := scanVersions(reader, func(address ObjectAddress, version Object) (bool, error) {
+				if version.IsDeleteMarker {
+					addUsage(address.Bucket, BucketUsage{DeleteMarkerCount: 1})
+				} else {
+					addUsage(address.Bucket, BucketUsage{LogicalBytes: version.Size, VersionCount: 1})
+				}
 				return true, nil
 			})
-		})
-	})
+			require.NoError(f.t, err)
+			return usages, uploadTable.Scan(reader, table.Span{}, func(upload table.Row[Upload]) (bool, error) {
+				span := table.Span{Prefix: upload.Record.ID[:]}
+				return true, partTable.Scan(reader, span, func(part table.Row[Part]) (bool, error) {
+					addUsage(bucketmeta.BucketID(upload.Key), BucketUsage{PartBytes: part.Record.Size, PartCount: 1})
+					return true, nil
+				})
+			})
+		},
+	)
 	require.NoError(f.t, err)
 	return usages
 }
@@ -75,7 +79,9 @@ func (workload *usageWorkload) runOperation() {
 		workload.deleteVersions(key)
 	case operation == 6:
 		workload.epoch++
-		configuration := bucketmeta.Configuration{Versioning: []bucketmeta.Versioning{bucketmeta.VersioningEnabled, bucketmeta.VersioningSuspended}[random.IntN(2)]}
+		configuration := bucketmeta.Configuration{
+			Versioning: []bucketmeta.Versioning{bucketmeta.VersioningEnabled, bucketmeta.VersioningSuspended}[random.IntN(2)],
+		}
 		if workload.epoch > 3 {
 			request := MarkerRequest{Bucket: f.bucket, Action: ConfigureMarker, ConfigurationEpoch: workload.epoch}
 			request.Configuration = configuration

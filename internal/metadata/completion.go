@@ -69,10 +69,18 @@ func (completion Completion) selectParts(uploaded []Part) (selected, unused []Pa
 		reference := references[0]
 		references = references[1:]
 		if reference.ETag != part.ETag || reference.Checksum != (Checksum{}) && reference.Checksum != part.Checksum {
-			return nil, nil, ErrInvalidPart.Errorf("the ETag or checksum of part %d differs from the uploaded part's", part.Number)
+			return nil, nil, ErrInvalidPart.Errorf(
+				"the ETag or checksum of part %d differs from the uploaded part's",
+				part.Number,
+			)
 		}
 		if part.Size < minPartSize && len(references) > 0 {
-			return nil, nil, ErrPartTooSmall.Errorf("part %d has %d bytes, below the minimum of %d", part.Number, part.Size, minPartSize)
+			return nil, nil, ErrPartTooSmall.Errorf(
+				"part %d has %d bytes, below the minimum of %d",
+				part.Number,
+				part.Size,
+				minPartSize,
+			)
 		}
 		part.Offset, offset = offset, offset+part.Size
 		selected = append(selected, part)
@@ -104,7 +112,11 @@ func (completion Completion) resolveScheme(scheme ChecksumScheme) (ChecksumSchem
 		return scheme, nil
 	}
 	if declared.Algorithm != "" && declared.Algorithm != scheme.Algorithm {
-		return scheme, errkind.Invalid.Errorf("the upload has checksum algorithm %s, not %s", scheme.Algorithm, declared.Algorithm)
+		return scheme, errkind.Invalid.Errorf(
+			"the upload has checksum algorithm %s, not %s",
+			scheme.Algorithm,
+			declared.Algorithm,
+		)
 	}
 	if completion.ChecksumType != "" && completion.ChecksumType != scheme.Type {
 		return scheme, ErrBadChecksum.Errorf("the upload has checksum type %s, not %s", scheme.Type, completion.ChecksumType)
@@ -121,7 +133,11 @@ func (completion Completion) computeChecksum(scheme ChecksumScheme, parts []Part
 	combiner := checksum.NewCombiner(scheme.Algorithm)
 	for _, part := range parts {
 		if part.Checksum.Algorithm != scheme.Algorithm || combiner.AddPart(part.Checksum.Value, part.Size) != nil {
-			return Checksum{}, errkind.Invalid.Errorf("part %d was not uploaded with a %s checksum", part.Number, scheme.Algorithm)
+			return Checksum{}, errkind.Invalid.Errorf(
+				"part %d was not uploaded with a %s checksum",
+				part.Number,
+				scheme.Algorithm,
+			)
 		}
 	}
 	computed := combiner.GetComposite()
@@ -142,7 +158,13 @@ func (completion Completion) checkChecksum(computed Checksum) error {
 	if declared.Algorithm == "" || declared == computed || declared == (Checksum{computed.Algorithm, digest}) {
 		return nil
 	}
-	return ErrBadChecksum.Errorf("the object has checksum %s %q, but the request declares %s %q", computed.Algorithm, computed.Value, declared.Algorithm, declared.Value)
+	return ErrBadChecksum.Errorf(
+		"the object has checksum %s %q, but the request declares %s %q",
+		computed.Algorithm,
+		computed.Value,
+		declared.Algorithm,
+		declared.Value,
+	)
 }
 
 func (completion Completion) computeETag() (string, error) {
@@ -186,22 +208,32 @@ func newReceipt(request CompleteUploadRequest, completed Object) completionRecei
 	}
 }
 
-// repeatCompletion returns the result of the completion if request has the same parts, or else ErrNoSuchUpload. It accepts
-// the zero receipt, and changes nothing.
+// repeatCompletion returns the result of the completion if request has the same parts, or else ErrNoSuchUpload. It
+// accepts the zero receipt, and changes nothing.
 func (receipt completionReceipt) repeatCompletion(reader tablet.Reader, request CompleteUploadRequest) (Object, error) {
 	etag, err := request.computeETag()
 	if err != nil || receipt.RequestHash != request.hashSelection() || receipt.ETag != etag {
 		return Object{}, newNoSuchUploadError(request.ContentAddress)
 	}
-	parts, err := scanCompletedParts(reader, ListPartsRequest{ContentAddress: request.ContentAddress, Limit: len(request.Parts)})
-	// The parts of a completed object are numbered by their position in the request. A collection may have freed the first ones.
+	parts, err := scanCompletedParts(
+		reader,
+		ListPartsRequest{ContentAddress: request.ContentAddress, Limit: len(request.Parts)},
+	)
+	// The parts of a completed object are numbered by their position in the request. A collection may have freed the
+	// first ones.
 	for index, part := range parts {
-		if declared := request.Parts[index]; part.Number == index+1 && declared.Checksum != (Checksum{}) && declared.Checksum != part.Checksum {
+		if declared := request.Parts[index]; part.Number == index+1 && declared.Checksum != (Checksum{}) &&
+			declared.Checksum != part.Checksum {
 			return Object{}, ErrInvalidPart.Errorf("the checksum of part %d differs from the uploaded part's", declared.Number)
 		}
 	}
 	completed := Object{
-		Content: request.Content, Size: receipt.Size, ETag: etag, Checksum: receipt.Checksum, PartCount: len(request.Parts), VersionID: receipt.VersionID,
+		Content:   request.Content,
+		Size:      receipt.Size,
+		ETag:      etag,
+		Checksum:  receipt.Checksum,
+		PartCount: len(request.Parts),
+		VersionID: receipt.VersionID,
 	}
 	if policy := receipt.Encryption; policy.Mode != datakey.Unencrypted {
 		completed.Encryption = &datakey.Envelope{Mode: policy.Mode, KeyName: policy.KeyName}

@@ -10,9 +10,18 @@ import (
 
 func TestObjectChecksum(t *testing.T) {
 	// The parts are "1234" and "56789".
-	parts := []Part{{Number: 1, Size: 4, Checksum: Checksum{"CRC32", "m+Pgow=="}}, {Number: 2, Size: 5, Checksum: Checksum{"CRC32", "Ex2gcA=="}}}
+	parts := []Part{
+		{Number: 1, Size: 4, Checksum: Checksum{"CRC32", "m+Pgow=="}},
+		{Number: 2, Size: 5, Checksum: Checksum{"CRC32", "Ex2gcA=="}},
+	}
 	fullObject, composite := Checksum{"CRC32", "y/Q5Jg=="}, Checksum{"CRC32", "rBMwBw==-2"}
-	fullObjectScheme, compositeScheme := ChecksumScheme{"CRC32", FullObjectChecksum}, ChecksumScheme{"CRC32", CompositeChecksum}
+	fullObjectScheme, compositeScheme := ChecksumScheme{
+		"CRC32",
+		FullObjectChecksum,
+	}, ChecksumScheme{
+		"CRC32",
+		CompositeChecksum,
+	}
 	for index, test := range []struct {
 		scheme       ChecksumScheme
 		completion   Completion
@@ -41,7 +50,11 @@ func TestCompletionRenumbersParts(t *testing.T) {
 	f := newFixture(t)
 	upload := f.createUpload("key")
 	f.uploadPart(upload, 1, 10)
-	references := []PartReference{f.uploadPart(upload, 2, minPartSize), f.uploadPart(upload, 3, minPartSize, 1), f.uploadPart(upload, 9)}
+	references := []PartReference{
+		f.uploadPart(upload, 2, minPartSize),
+		f.uploadPart(upload, 3, minPartSize, 1),
+		f.uploadPart(upload, 9),
+	}
 	f.uploadPart(upload, 4, 11)
 	wrongSize := CompleteUploadRequest{upload, Completion{Parts: references, Size: new(int64(2 * minPartSize))}}
 	require.ErrorIs(t, applyUpdate(f, completeUpload, wrongSize), errkind.Invalid)
@@ -49,7 +62,11 @@ func TestCompletionRenumbersParts(t *testing.T) {
 	require.NoError(t, err)
 
 	f.collectGarbage(getFutureTime())
-	expected := []Part{{Number: 1, Size: minPartSize}, {Number: 2, Size: minPartSize + 1, Offset: minPartSize}, {Number: 3, Offset: 2*minPartSize + 1}}
+	expected := []Part{
+		{Number: 1, Size: minPartSize},
+		{Number: 2, Size: minPartSize + 1, Offset: minPartSize},
+		{Number: 3, Offset: 2*minPartSize + 1},
+	}
 	for afterNumber := range expected {
 		parts, err := runView(f, scanParts, ListPartsRequest{upload, afterNumber, 10})
 		require.NoError(t, err)
@@ -70,7 +87,11 @@ func TestCopyOntoItselfCannotUndoAnotherWrite(t *testing.T) {
 		return WriteCondition{IfContent: response.Object.Content}
 	}
 	f.putObject("key", 1)
-	request := ReplaceAttributesRequest{ObjectAddress: address, Attributes: Attributes{Tags: map[string]string{"a": "b"}}, Condition: readCondition()}
+	request := ReplaceAttributesRequest{
+		ObjectAddress: address,
+		Attributes:    Attributes{Tags: map[string]string{"a": "b"}},
+		Condition:     readCondition(),
+	}
 	f.putObject("key", 2)
 	require.ErrorIs(t, applyUpdate(f, replaceAttributes, request), errkind.Unavailable)
 
@@ -93,8 +114,19 @@ func TestPartsReportNoChecksumOfFormerAlgorithm(t *testing.T) {
 	for _, step := range []struct{ objectChecksum, expected Checksum }{
 		{Checksum{}, partChecksum}, {Checksum{"CRC32C", "9jr07g=="}, Checksum{}}, {partChecksum, partChecksum},
 	} {
-		require.NoError(t, applyUpdate(f, replaceAttributes, ReplaceAttributesRequest{ObjectAddress: upload.ObjectAddress, Checksum: step.objectChecksum}))
-		response, err := runView(f, getObject, GetRequest{ObjectAddress: upload.ObjectAddress, Parts: PartSelection{Limit: 1}})
+		require.NoError(
+			t,
+			applyUpdate(
+				f,
+				replaceAttributes,
+				ReplaceAttributesRequest{ObjectAddress: upload.ObjectAddress, Checksum: step.objectChecksum},
+			),
+		)
+		response, err := runView(
+			f,
+			getObject,
+			GetRequest{ObjectAddress: upload.ObjectAddress, Parts: PartSelection{Limit: 1}},
+		)
 		require.NoError(t, err)
 		require.Equal(t, step.expected, response.Parts[0].Checksum)
 	}

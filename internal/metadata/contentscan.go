@@ -62,7 +62,11 @@ type ScannedContent struct {
 func ScanContents(
 	reader tablet.Reader, span ContentSpan, visit func(ScannedContent) (more bool, err error),
 ) (next *ContentPosition, err error) {
-	request := ListRequest{Bucket: span.Bucket, Keys: keyspace.KeyRange{Start: span.Start.Key, End: span.End}, Slots: span.Slots}
+	request := ListRequest{
+		Bucket: span.Bucket,
+		Keys:   keyspace.KeyRange{Start: span.Start.Key, End: span.End},
+		Slots:  span.Slots,
+	}
 	visitSlots := func(content ScannedContent) (bool, error) {
 		if span.Slots != "" && !span.Slots.HasKey(content.Position.Key) {
 			return true, nil

@@ -84,7 +84,8 @@ func deleteObjects(transaction *tablet.Transaction, request DeleteRequest) (Dele
 	if slices.ContainsFunc(request.Targets, func(target DeleteTarget) bool { return !bucket.ownsKey(target.Key) }) {
 		return DeleteResponse{}, errKeyMoved
 	}
-	addsMarker := bucket.Versioning != bucketmeta.Unversioned && slices.ContainsFunc(request.Targets, func(target DeleteTarget) bool { return target.VersionID == "" })
+	addsMarker := bucket.Versioning != bucketmeta.Unversioned &&
+		slices.ContainsFunc(request.Targets, func(target DeleteTarget) bool { return target.VersionID == "" })
 	if err != nil && (addsMarker || !errors.Is(err, ErrBucketClosed)) {
 		return DeleteResponse{}, err
 	}
@@ -92,7 +93,8 @@ func deleteObjects(transaction *tablet.Transaction, request DeleteRequest) (Dele
 	outcomes, err := deleteTargets(transaction, bucket, request, transaction.GetTime(), spaceErr)
 	// A request without any effect fails as a whole, so that it adds no outcome to the log.
 	isRefused := func(outcome DeleteOutcome) bool { return errors.Is(outcome.Error.DecodeError(), errkind.NoSpace) }
-	if len(outcomes) > 0 && !slices.ContainsFunc(outcomes, func(outcome DeleteOutcome) bool { return !isRefused(outcome) }) {
+	if len(outcomes) > 0 &&
+		!slices.ContainsFunc(outcomes, func(outcome DeleteOutcome) bool { return !isRefused(outcome) }) {
 		return DeleteResponse{}, spaceErr
 	}
 	return DeleteResponse{Outcomes: outcomes, IsClosed: bucket.IsClosed}, err
@@ -106,12 +108,17 @@ func deleteTargets(
 	versionsByKey := map[string]*keyVersions{}
 	for _, target := range request.Targets {
 		if versionsByKey[target.Key] == nil {
-			if versionsByKey[target.Key], err = loadVersions(transaction, ObjectAddress{request.Bucket, target.Key}, bucket); err != nil {
+			if versionsByKey[target.Key], err = loadVersions(
+				transaction,
+				ObjectAddress{request.Bucket, target.Key},
+				bucket,
+			); err != nil {
 				return nil, err
 			}
 		}
 		id, err := versionsByKey[target.Key].deleteTarget(target, now, spaceErr)
-		if err != nil && !errors.Is(err, bucketmeta.ErrLocked) && !errors.Is(err, ErrPreconditionFailed) && !errors.Is(err, spaceErr) {
+		if err != nil && !errors.Is(err, bucketmeta.ErrLocked) && !errors.Is(err, ErrPreconditionFailed) &&
+			!errors.Is(err, spaceErr) {
 			return nil, err
 		}
 		outcomes = append(outcomes, DeleteOutcome{Marker: id, Error: errkind.EncodeError(err)})

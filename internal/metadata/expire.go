@@ -59,7 +59,10 @@ func ApplyLifecycle(ctx context.Context, leader *tablet.Leader, getTime func() t
 				continue
 			}
 			pass := &lifecyclePass{leader: leader, bucket: bucketmeta.BucketID(row.Key), getTime: getTime}
-			if err := pass.finishPass(ctx); firstErr == nil && !errors.Is(err, ErrBucketClosed) && !errors.Is(err, bucketmeta.ErrNoSuchBucket) {
+			if err := pass.finishPass(
+				ctx,
+			); firstErr == nil && !errors.Is(err, ErrBucketClosed) &&
+				!errors.Is(err, bucketmeta.ErrNoSuchBucket) {
 				firstErr = err
 			}
 		}
@@ -148,8 +151,11 @@ func (pass *lifecyclePass) isStateCurrent(reader tablet.Reader) (bool, error) {
 // expirePage expires the due records of the next page, and advances the cursor in the same transaction.
 // A page without due records normally advances it only in memory.
 func expirePage[Record any](
-	ctx context.Context, pass *lifecyclePass, records table.Table[Record],
-	isDue func(tablet.Reader, table.Row[Record]) (bool, error), expire func(*tablet.Transaction, []table.Row[Record]) error,
+	ctx context.Context,
+	pass *lifecyclePass,
+	records table.Table[Record],
+	isDue func(tablet.Reader, table.Row[Record]) (bool, error),
+	expire func(*tablet.Transaction, []table.Row[Record]) error,
 ) error {
 	// selectDue keeps the rows that are due and have not been written since they were read.
 	selectDue := func(reader tablet.Reader, rows []table.Row[Record]) (due []table.Row[Record], err error) {
@@ -193,22 +199,28 @@ func expirePage[Record any](
 	for index, row := range candidates {
 		lockKeys[index] = ObjectAddress{pass.bucket, parseObjectKey(row.Key)}.getLockKey()
 	}
-	_, err = tablet.UpdateWithLocks(ctx, pass.leader, tablet.RequestID{}, lockKeys, func(transaction *tablet.Transaction) (Empty, error) {
-		if isCurrent, err := pass.isStateCurrent(transaction); err != nil || !isCurrent {
-			return Empty{}, err
-		}
-		if len(candidates) > 0 {
-			// The time of loadState is unconfirmed. GetTime makes Update repeat this run until the clock is confirmed.
-			transaction.GetTime()
-			pass.now = pass.getTime()
-		}
-		due, err := selectDue(transaction, candidates)
-		if err != nil {
-			return Empty{}, err
-		}
-		cursorTable.Put(transaction, pass.bucket[:], next)
-		return Empty{}, expire(transaction, due)
-	})
+	_, err = tablet.UpdateWithLocks(
+		ctx,
+		pass.leader,
+		tablet.RequestID{},
+		lockKeys,
+		func(transaction *tablet.Transaction) (Empty, error) {
+			if isCurrent, err := pass.isStateCurrent(transaction); err != nil || !isCurrent {
+				return Empty{}, err
+			}
+			if len(candidates) > 0 {
+				// The time of loadState is unconfirmed. GetTime makes Update repeat this run until the clock is confirmed.
+				transaction.GetTime()
+				pass.now = pass.getTime()
+			}
+			due, err := selectDue(transaction, candidates)
+			if err != nil {
+				return Empty{}, err
+			}
+			cursorTable.Put(transaction, pass.bucket[:], next)
+			return Empty{}, expire(transaction, due)
+		},
+	)
 	return err
 }
 
@@ -230,7 +242,12 @@ func (pass *lifecyclePass) isVersionDue(reader tablet.Reader, row table.Row[Obje
 }
 
 // countNewerNoncurrent counts, up to limit, the noncurrent versions of a key with a greater sequence number.
-func countNewerNoncurrent(reader tablet.Reader, address ObjectAddress, sequence uint64, limit int) (count int, err error) {
+func countNewerNoncurrent(
+	reader tablet.Reader,
+	address ObjectAddress,
+	sequence uint64,
+	limit int,
+) (count int, err error) {
 	if limit == 0 {
 		return 0, nil
 	}

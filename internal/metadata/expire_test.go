@@ -15,15 +15,24 @@ import (
 )
 
 var (
-	expireAfterOneDay = lifecycle.Rule{ID: "current", Status: lifecycle.Enabled, Expiration: &lifecycle.Expiration{Days: new(1)}}
-	removeAfterOneDay = lifecycle.Rule{ID: "noncurrent", Status: lifecycle.Enabled, NoncurrentVersionExpiration: &lifecycle.NoncurrentExpiration{NoncurrentDays: 1}}
+	expireAfterOneDay = lifecycle.Rule{
+		ID:         "current",
+		Status:     lifecycle.Enabled,
+		Expiration: &lifecycle.Expiration{Days: new(1)},
+	}
+	removeAfterOneDay = lifecycle.Rule{
+		ID:                          "noncurrent",
+		Status:                      lifecycle.Enabled,
+		NoncurrentVersionExpiration: &lifecycle.NoncurrentExpiration{NoncurrentDays: 1},
+	}
 )
 
 func newFutureClock(dayCount int) func() time.Time {
 	return func() time.Time { return time.Now().AddDate(0, 0, dayCount) }
 }
 
-// applyLifecycle runs a pass on a future day, and returns the keys of the remaining versions, with "-" for a delete marker.
+// applyLifecycle runs a pass on a future day, and returns the keys of the remaining versions, with "-" for a delete
+// marker.
 func (f *fixture) applyLifecycle(dayCount int) (remaining []string) {
 	require.NoError(f.t, ApplyLifecycle(f.t.Context(), f.leader, newFutureClock(dayCount)))
 	for _, entry := range f.listAllVersions() {
@@ -37,11 +46,23 @@ func (f *fixture) applyLifecycle(dayCount int) (remaining []string) {
 
 func TestLifecycleExpiresVersionsInStages(t *testing.T) {
 	f := newFixture(t)
-	abortUploads := lifecycle.Rule{ID: "uploads", Status: lifecycle.Enabled, AbortIncompleteMultipartUpload: &lifecycle.UploadExpiration{DaysAfterInitiation: 5}}
+	abortUploads := lifecycle.Rule{
+		ID:                             "uploads",
+		Status:                         lifecycle.Enabled,
+		AbortIncompleteMultipartUpload: &lifecycle.UploadExpiration{DaysAfterInitiation: 5},
+	}
 	configuration := lockedConfiguration
 	configuration.Lifecycle = lifecycle.Rules{expireAfterOneDay, removeAfterOneDay, abortUploads}
 	f.configureBucket(configuration)
-	f.requireVersion("locked", Object{ModifiedAt: time.Now(), Attributes: Attributes{Retention: bucketmeta.Retention{Mode: bucketmeta.Governance, RetainUntil: time.Now().AddDate(0, 0, 20)}}})
+	f.requireVersion(
+		"locked",
+		Object{
+			ModifiedAt: time.Now(),
+			Attributes: Attributes{
+				Retention: bucketmeta.Retention{Mode: bucketmeta.Governance, RetainUntil: time.Now().AddDate(0, 0, 20)},
+			},
+		},
+	)
 	f.requireVersion("plain", Object{ModifiedAt: time.Now()})
 	f.requireVersion("plain", Object{ModifiedAt: time.Now()})
 	upload := f.createUpload("upload")
@@ -76,7 +97,11 @@ func TestLifecycleKeepsNewerNoncurrentVersions(t *testing.T) {
 // expirePageDuring runs the first page of a pass, and calls race between its snapshot and its transaction.
 func (f *fixture) expirePageDuring(phase lifecyclePhase, records table.Table[Object], race func()) {
 	pass := &lifecyclePass{leader: f.leader, bucket: f.bucket, getTime: newFutureClock(3)}
-	_, err := tablet.View(f.t.Context(), f.leader, func(reader tablet.Reader) (Empty, error) { return Empty{}, pass.loadState(reader) })
+	_, err := tablet.View(
+		f.t.Context(),
+		f.leader,
+		func(reader tablet.Reader) (Empty, error) { return Empty{}, pass.loadState(reader) },
+	)
 	require.NoError(f.t, err)
 	pass.cursor.Phase = phase
 	isVersionDue := func(reader tablet.Reader, row table.Row[Object]) (bool, error) {
@@ -99,9 +124,15 @@ func TestLifecycleSparesWhatChangedAfterItsSnapshot(t *testing.T) {
 	f.expirePageDuring(objectPhase, objectTable, func() { f.configureBucket(bucketmeta.Configuration{}) })
 	require.Equal(t, []string{"replaced"}, f.applyLifecycle(3))
 
-	f.configureBucket(bucketmeta.Configuration{Versioning: bucketmeta.VersioningEnabled, Lifecycle: lifecycle.Rules{removeAfterOneDay}})
+	f.configureBucket(
+		bucketmeta.Configuration{Versioning: bucketmeta.VersioningEnabled, Lifecycle: lifecycle.Rules{removeAfterOneDay}},
+	)
 	newer := f.requireVersion("replaced", Object{})
-	f.expirePageDuring(historyPhase, historyTable, func() { f.deleteTargets(DeleteTarget{Key: "replaced", VersionID: newer}) })
+	f.expirePageDuring(
+		historyPhase,
+		historyTable,
+		func() { f.deleteTargets(DeleteTarget{Key: "replaced", VersionID: newer}) },
+	)
 	require.Len(t, f.listAllVersions(), 1, "the noncurrent version has become current")
 }
 
@@ -121,8 +152,17 @@ func TestLifecycleResumesAtItsCursor(t *testing.T) {
 
 func TestLifecycleStoresNoTimeOfASuspendedClock(t *testing.T) {
 	f := newFixture(t)
-	expireNow := lifecycle.Rule{ID: "current", Status: lifecycle.Enabled, Expiration: &lifecycle.Expiration{Date: new(time.Unix(0, 0).UTC())}}
-	f.configureBucket(bucketmeta.Configuration{Versioning: bucketmeta.VersioningEnabled, Lifecycle: lifecycle.Rules{expireNow, removeAfterOneDay}})
+	expireNow := lifecycle.Rule{
+		ID:         "current",
+		Status:     lifecycle.Enabled,
+		Expiration: &lifecycle.Expiration{Date: new(time.Unix(0, 0).UTC())},
+	}
+	f.configureBucket(
+		bucketmeta.Configuration{
+			Versioning: bucketmeta.VersioningEnabled,
+			Lifecycle:  lifecycle.Rules{expireNow, removeAfterOneDay},
+		},
+	)
 	f.requireVersion("key", Object{})
 	startedAt, shared, callCount := time.Now(), f.leader.GetClock(), 0
 	getTime := func() time.Time {

@@ -37,24 +37,50 @@ func newFixture(t *testing.T) *fixture {
 	return f
 }
 
-func runUpdate[Request, Response any](f *fixture, update func(*tablet.Transaction, Request) (Response, error), request Request) (Response, error) {
-	return tablet.Update(f.t.Context(), f.leader, tablet.RequestID{}, "", func(transaction *tablet.Transaction) (Response, error) {
-		return update(transaction, request)
-	})
+func runUpdate[Request, Response any](
+	f *fixture,
+	update func(*tablet.Transaction, Request) (Response, error),
+	request Request,
+) (Response, error) {
+	return tablet.Update(
+		f.t.Context(),
+		f.leader,
+		tablet.RequestID{},
+		"",
+		func(transaction *tablet.Transaction) (Response, error) {
+			return update(transaction, request)
+		},
+	)
 }
 
 // applyUpdate is runUpdate without the response.
-func applyUpdate[Request, Response any](f *fixture, update func(*tablet.Transaction, Request) (Response, error), request Request) error {
+func applyUpdate[Request, Response any](
+	f *fixture,
+	update func(*tablet.Transaction, Request) (Response, error),
+	request Request,
+) error {
 	_, err := runUpdate(f, update, request)
 	return err
 }
 
-func runView[Request, Response any](f *fixture, read func(tablet.Reader, Request) (Response, error), request Request) (Response, error) {
-	return tablet.View(f.t.Context(), f.leader, func(reader tablet.Reader) (Response, error) { return read(reader, request) })
+func runView[Request, Response any](
+	f *fixture,
+	read func(tablet.Reader, Request) (Response, error),
+	request Request,
+) (Response, error) {
+	return tablet.View(
+		f.t.Context(),
+		f.leader,
+		func(reader tablet.Reader) (Response, error) { return read(reader, request) },
+	)
 }
 
 // countReads is runView with a metadatatest.CountingReader. It requires that read succeeds.
-func countReads[Request, Response any](f *fixture, read func(tablet.Reader, Request) (Response, error), request Request) (Response, map[byte]int) {
+func countReads[Request, Response any](
+	f *fixture,
+	read func(tablet.Reader, Request) (Response, error),
+	request Request,
+) (Response, map[byte]int) {
 	readCounts := map[byte]int{}
 	response, err := runView(f, func(reader tablet.Reader, request Request) (Response, error) {
 		return read(metadatatest.CountingReader{Reader: reader, ReadCounts: readCounts}, request)
@@ -91,7 +117,12 @@ func (f *fixture) getVolumeState() volumemeta.VolumeState {
 }
 
 func (f *fixture) swapVolume(current volumemeta.VersionedVolume, next *volumemeta.Volume) error {
-	return tablet.UpdateLocally(f.t.Context(), f.leader, "", func(transaction *tablet.Transaction) error { return volumemeta.SwapVolume(transaction, current, next) })
+	return tablet.UpdateLocally(
+		f.t.Context(),
+		f.leader,
+		"",
+		func(transaction *tablet.Transaction) error { return volumemeta.SwapVolume(transaction, current, next) },
+	)
 }
 
 func (f *fixture) sealVolume() {
@@ -107,7 +138,11 @@ func (f *fixture) newAddress(key string) ContentAddress {
 
 // addRow returns request with the body's next row, of length bytes.
 func (f *fixture) addRow(request BodyRequest, length int64) BodyRequest {
-	request.Extent, request.EndOffset = &shard.Extent{Volume: f.volume, Block: f.nextBlock, Length: length}, request.EndOffset+length
+	request.Extent, request.EndOffset = &shard.Extent{
+		Volume: f.volume,
+		Block:  f.nextBlock,
+		Length: length,
+	}, request.EndOffset+length
 	f.nextBlock += shard.GetRowShape(length, NewDefaultSettings().Code.DataSlots).ChunkBlocks
 	return request
 }
@@ -116,7 +151,8 @@ func (f *fixture) addRow(request BodyRequest, length int64) BodyRequest {
 func (f *fixture) writeBody(address ContentAddress, body BodyID, rowLengths ...int64) BodyRequest {
 	request := BodyRequest{ContentAddress: address, Body: body}
 	for index, length := range rowLengths {
-		if request = f.addRow(request, length); index < len(rowLengths)-1 {
+		request = f.addRow(request, length)
+		if index < len(rowLengths)-1 {
 			require.NoError(f.t, applyUpdate(f, extendBody, request))
 			request.HasLease = true
 		}
@@ -166,7 +202,11 @@ func (f *fixture) uploadPart(upload ContentAddress, number int, rowLengths ...in
 }
 
 func (f *fixture) completeUpload(upload ContentAddress, parts ...PartReference) (Object, error) {
-	return runUpdate(f, completeUpload, CompleteUploadRequest{ContentAddress: upload, Completion: Completion{Parts: parts}})
+	return runUpdate(
+		f,
+		completeUpload,
+		CompleteUploadRequest{ContentAddress: upload, Completion: Completion{Parts: parts}},
+	)
 }
 
 // getFutureTime returns a cutoff after every lease, pin and garbage entry that exists.

@@ -239,7 +239,10 @@ func repeatForeignCompletion(reader tablet.Reader, request CompleteUploadRequest
 	return receipt.repeatCompletion(reader, request)
 }
 
-func (isUnreadable UnreadableExtentCheck) listForeignParts(reader tablet.Reader, request ListPartsRequest) (PartPage, error) {
+func (isUnreadable UnreadableExtentCheck) listForeignParts(
+	reader tablet.Reader,
+	request ListPartsRequest,
+) (PartPage, error) {
 	if _, err := requirePendingUpload(reader, request.ContentAddress); err != nil {
 		return PartPage{}, err
 	}

@@ -12,20 +12,28 @@ import (
 	"restripe/internal/tablet/table"
 )
 
-// correctedLeaseDuration lets a holder renew a corrected lease. It is shorter than LeaseDuration, so a correction passes for no renewal.
+// correctedLeaseDuration lets a holder renew a corrected lease. It is shorter than LeaseDuration, so a correction
+// passes for no renewal.
 const correctedLeaseDuration = LeaseDuration / 2
 
-// CorrectFutureTimes brings the garbage entries, pins, body leases and queued rows to the present that a clock which was ahead has
-// stored. They would otherwise keep deleted bytes until that time.
+// CorrectFutureTimes brings the garbage entries, pins, body leases and queued rows to the present that a clock which
+// was ahead has stored. They would otherwise keep deleted bytes until that time.
 func CorrectFutureTimes(ctx context.Context, leader *tablet.Leader) error {
 	isFutureExpiry := func(expiresAt, now time.Time) bool { return expiresAt.Sub(now) > LeaseDuration+clock.MaxSkew }
 	start := table.AppendInteger(nil, max(0, leader.GetClock().GetTime().UnixNano()))
-	garbageErr := correctRecords(ctx, leader, volumemeta.GarbageTable, start, func(row table.Row[Empty], now time.Time) bool {
-		return volumemeta.GetEnqueueTime(row.Key).Sub(now) > clock.MaxSkew
-	}, func(transaction *tablet.Transaction, row table.Row[Empty]) {
-		volumemeta.GarbageTable.Delete(transaction, row.Key)
-		volumemeta.EnqueueGarbage(transaction, volumemeta.GetGarbagePrefix(row.Key))
-	})
+	garbageErr := correctRecords(
+		ctx,
+		leader,
+		volumemeta.GarbageTable,
+		start,
+		func(row table.Row[Empty], now time.Time) bool {
+			return volumemeta.GetEnqueueTime(row.Key).Sub(now) > clock.MaxSkew
+		},
+		func(transaction *tablet.Transaction, row table.Row[Empty]) {
+			volumemeta.GarbageTable.Delete(transaction, row.Key)
+			volumemeta.EnqueueGarbage(transaction, volumemeta.GetGarbagePrefix(row.Key))
+		},
+	)
 	pinErr := correctRecords(ctx, leader, pinTable, nil, func(row table.Row[pinSet], now time.Time) bool {
 		return len(row.Record.selectUnexpired(now.Add(LeaseDuration+clock.MaxSkew))) > 0
 	}, func(transaction *tablet.Transaction, row table.Row[pinSet]) {
@@ -43,10 +51,17 @@ func CorrectFutureTimes(ctx context.Context, leader *tablet.Leader) error {
 		row.Record.ExpiresAt = transaction.GetTime().Add(correctedLeaseDuration)
 		bodyLeaseTable.Put(transaction, row.Key, row.Record)
 	})
-	return errors.Join(garbageErr, pinErr, bodyErr, volumemeta.CorrectQueuedRows(ctx, leader, volumemeta.DirtyRow), volumemeta.CorrectQueuedRows(ctx, leader, volumemeta.PartialRow))
+	return errors.Join(
+		garbageErr,
+		pinErr,
+		bodyErr,
+		volumemeta.CorrectQueuedRows(ctx, leader, volumemeta.DirtyRow),
+		volumemeta.CorrectQueuedRows(ctx, leader, volumemeta.PartialRow),
+	)
 }
 
-// correctRecords passes each record from start on to correct, if isFuture holds at a confirmed time and the record is unchanged.
+// correctRecords passes each record from start on to correct, if isFuture holds at a confirmed time and the record is
+// unchanged.
 func correctRecords[Record any](
 	ctx context.Context, leader *tablet.Leader, records table.Table[Record], start []byte,
 	isFuture func(row table.Row[Record], now time.Time) bool, correct func(*tablet.Transaction, table.Row[Record]),

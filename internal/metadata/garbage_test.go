@@ -136,7 +136,11 @@ func TestTimesOfAClockThatWasAheadKeepNoGarbage(t *testing.T) {
 		entries, err := volumemeta.GarbageTable.List(transaction, table.Span{}, table.PageSize)
 		for _, entry := range entries {
 			volumemeta.GarbageTable.Delete(transaction, entry.Key)
-			volumemeta.GarbageTable.Put(transaction, volumemeta.NewGarbageKey(wrongTime, entry.Key[volumemeta.TimeKeySize:]), Empty{})
+			volumemeta.GarbageTable.Put(
+				transaction,
+				volumemeta.NewGarbageKey(wrongTime, entry.Key[volumemeta.TimeKeySize:]),
+				Empty{},
+			)
 		}
 		storePins(transaction, pinned.Content[:], pinSet{1: wrongTime})
 		bodyLeaseTable.Put(transaction, body.getBodyKey(), bodyLease{ExpiresAt: wrongTime})
@@ -180,7 +184,13 @@ func TestTimesOfAClockThatWasAheadPostponeNoRewrite(t *testing.T) {
 		require.Equal(t, []int64{extent.Block}, f.listRewritableBlocks(reason))
 		f.requireUpdate(func(transaction *tablet.Transaction) error {
 			return volumemeta.ScanRewritableRows(transaction, reason, func(row volumemeta.RewritableRow) (bool, error) {
-				require.False(t, row.Since.After(f.leader.GetClock().GetTime()), "queue %d has the row from %s on", reason, row.Since)
+				require.False(
+					t,
+					row.Since.After(f.leader.GetClock().GetTime()),
+					"queue %d has the row from %s on",
+					reason,
+					row.Since,
+				)
 				return true, nil
 			})
 		})

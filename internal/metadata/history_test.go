@@ -16,7 +16,13 @@ import (
 )
 
 func (f *fixture) applyMarkerAction(action MarkerAction, epoch uint64, configuration bucketmeta.Configuration) {
-	request := MarkerRequest{Bucket: f.bucket, Action: action, Name: "bucket", Configuration: configuration, ConfigurationEpoch: epoch}
+	request := MarkerRequest{
+		Bucket:             f.bucket,
+		Action:             action,
+		Name:               "bucket",
+		Configuration:      configuration,
+		ConfigurationEpoch: epoch,
+	}
 	require.NoError(f.t, applyUpdate(f, updateMarker, request))
 }
 
@@ -75,7 +81,8 @@ func (model versionModel) addVersion(key string, version ListedVersion) {
 func (model versionModel) listEntries() (versions, objects []ListEntry) {
 	for _, key := range slices.Sorted(maps.Keys(model)) {
 		for index, version := range model[key] {
-			if version.IsLatest = index == 0; version.IsLatest && !version.IsDeleteMarker {
+			version.IsLatest = index == 0
+			if version.IsLatest && !version.IsDeleteMarker {
 				objects = append(objects, ListEntry{Key: key})
 			}
 			versions = append(versions, ListEntry{Key: key, Version: version})
@@ -85,7 +92,12 @@ func (model versionModel) listEntries() (versions, objects []ListEntry) {
 }
 
 // deleteRandomTargets sends one batch, which often names a key or a version several times.
-func (f *fixture) deleteRandomTargets(random *rand.Rand, model versionModel, key string, versioning bucketmeta.Versioning) {
+func (f *fixture) deleteRandomTargets(
+	random *rand.Rand,
+	model versionModel,
+	key string,
+	versioning bucketmeta.Versioning,
+) {
 	targets := make([]DeleteTarget, 1+random.IntN(3))
 	for index := range targets {
 		ids := []VersionID{"", "", NullVersion, formatVersionID(1, 1)}
@@ -124,7 +136,12 @@ func (f *fixture) requireReadsEqualModel(key string, versions []ListedVersion) {
 		require.NoError(f.t, err)
 		require.Equal(f.t, expected, actual)
 	}
-	if _, err := read(NullVersion); !slices.ContainsFunc(versions, func(version ListedVersion) bool { return version.ID == NullVersion }) {
+	if _, err := read(
+		NullVersion,
+	); !slices.ContainsFunc(
+		versions,
+		func(version ListedVersion) bool { return version.ID == NullVersion },
+	) {
 		require.ErrorIs(f.t, err, ErrNoSuchVersion)
 	}
 }
@@ -153,7 +170,9 @@ func TestVersionsEqualModel(t *testing.T) {
 	f.requireListingEqualsModel(listVersions, versions)
 
 	f.collectGarbage(getFutureTime())
-	f.requireLiveBytes(int64(len(slices.DeleteFunc(versions, func(entry ListEntry) bool { return entry.Version.IsDeleteMarker }))))
+	f.requireLiveBytes(
+		int64(len(slices.DeleteFunc(versions, func(entry ListEntry) bool { return entry.Version.IsDeleteMarker }))),
+	)
 	f.deleteAllVersions()
 	f.collectGarbage(getFutureTime())
 	f.requireLiveBytes(0)
@@ -180,7 +199,13 @@ func TestListingContinuesAfterDeletedVersions(t *testing.T) {
 		require.NoError(t, err)
 		var targets []DeleteTarget
 		for _, entry := range page.Entries {
-			listed, targets = append(listed, entry.Version.ID), append(targets, DeleteTarget{Key: entry.Key, VersionID: entry.Version.ID})
+			listed, targets = append(
+				listed,
+				entry.Version.ID,
+			), append(
+				targets,
+				DeleteTarget{Key: entry.Key, VersionID: entry.Version.ID},
+			)
 			request.After, request.AfterVersion = entry.Key, entry.Version.GetPosition()
 		}
 		require.Equal(t, len(listed) < len(expected), page.IsTruncated)
@@ -196,7 +221,11 @@ func TestListingAfterDeletedNullVersionRepeatsNothing(t *testing.T) {
 	f.configureBucket(bucketmeta.Configuration{Versioning: bucketmeta.VersioningEnabled})
 	f.requireVersion("key", Object{})
 	requireEmptyPage := func(after VersionID) {
-		page, err := runView(f, listVersions, ListRequest{Bucket: f.bucket, ListQuery: ListQuery{After: "key", AfterVersion: after, Limit: 10}})
+		page, err := runView(
+			f,
+			listVersions,
+			ListRequest{Bucket: f.bucket, ListQuery: ListQuery{After: "key", AfterVersion: after, Limit: 10}},
+		)
 		require.NoError(t, err)
 		require.Empty(t, page.Entries)
 	}
@@ -216,20 +245,32 @@ func TestDeleteMarkerKeepsBucketOpen(t *testing.T) {
 	})
 	f.deleteAllVersions()
 	require.NoError(t, f.updateMarker(CloseMarker, 2))
-	require.ErrorIs(t, applyUpdate(f, deleteObjects, DeleteRequest{f.bucket, []DeleteTarget{{Key: "key"}}}), ErrBucketClosed)
+	require.ErrorIs(
+		t,
+		applyUpdate(f, deleteObjects, DeleteRequest{f.bucket, []DeleteTarget{{Key: "key"}}}),
+		ErrBucketClosed,
+	)
 	require.NoError(t, f.updateMarker(ReopenMarker, 2))
 	require.NotEqual(t, NullVersion, f.requireVersion("key", Object{}), "the reopened marker keeps the configuration")
 }
 
 func TestLateConfigurationMessagesHaveNoEffect(t *testing.T) {
 	f := newFixture(t)
-	enabled, suspended := bucketmeta.Configuration{Versioning: bucketmeta.VersioningEnabled}, bucketmeta.Configuration{Versioning: bucketmeta.VersioningSuspended}
+	enabled, suspended := bucketmeta.Configuration{
+		Versioning: bucketmeta.VersioningEnabled,
+	}, bucketmeta.Configuration{
+		Versioning: bucketmeta.VersioningSuspended,
+	}
 	f.applyMarkerAction(ConfigureMarker, 1, suspended)
 	f.applyMarkerAction(FreezeMarker, 2, enabled)
 	f.applyMarkerAction(ConfigureMarker, 1, suspended)
 	_, err := f.putVersion("key", Object{})
 	require.ErrorIs(t, err, bucketmeta.ErrBucketFrozen)
-	require.ErrorIs(t, applyUpdate(f, deleteObjects, DeleteRequest{f.bucket, []DeleteTarget{{Key: "key"}}}), bucketmeta.ErrBucketFrozen)
+	require.ErrorIs(
+		t,
+		applyUpdate(f, deleteObjects, DeleteRequest{f.bucket, []DeleteTarget{{Key: "key"}}}),
+		bucketmeta.ErrBucketFrozen,
+	)
 	f.applyMarkerAction(ConfigureMarker, 2, enabled)
 	f.applyMarkerAction(FreezeMarker, 2, enabled)
 	f.applyMarkerAction(ConfigureMarker, 1, suspended)
@@ -242,10 +283,16 @@ func TestConditionalDeletes(t *testing.T) {
 	f.requireVersion("key", Object{ETag: "etag"})
 	modifiedAt := f.listAllVersions()[0].ModifiedAt
 	for _, condition := range []DeleteCondition{{IfMatch: "other"}, {Size: new(int64(0))}, {IfMatch: "*", ModifiedAt: modifiedAt.AddDate(0, 0, 1)}} {
-		require.ErrorIs(t, f.deleteTargets(DeleteTarget{Key: "key", Condition: condition})[0].Error.DecodeError(), ErrPreconditionFailed)
+		require.ErrorIs(
+			t,
+			f.deleteTargets(DeleteTarget{Key: "key", Condition: condition})[0].Error.DecodeError(),
+			ErrPreconditionFailed,
+		)
 		require.Len(t, f.listAllVersions(), 1)
 	}
-	f.deleteTargets(DeleteTarget{Key: "key", Condition: DeleteCondition{IfMatch: "etag", Size: new(int64(1)), ModifiedAt: modifiedAt}})
+	f.deleteTargets(
+		DeleteTarget{Key: "key", Condition: DeleteCondition{IfMatch: "etag", Size: new(int64(1)), ModifiedAt: modifiedAt}},
+	)
 	f.configureBucket(bucketmeta.Configuration{Versioning: bucketmeta.VersioningEnabled})
 	require.Zero(t, f.deleteTargets(DeleteTarget{Key: "key", Condition: DeleteCondition{IfMatch: "etag"}})[0])
 	f.requireNoLeak()
@@ -356,7 +403,12 @@ func TestCommitUsesProposedVersionID(t *testing.T) {
 	f, now, epoch := newFixture(t), time.Now(), uint64(0)
 	setVersioning := func(versioning bucketmeta.Versioning) {
 		epoch++
-		request := MarkerRequest{Bucket: f.bucket, Action: ConfigureMarker, ConfigurationEpoch: epoch, Configuration: bucketmeta.Configuration{Versioning: versioning}}
+		request := MarkerRequest{
+			Bucket:             f.bucket,
+			Action:             ConfigureMarker,
+			ConfigurationEpoch: epoch,
+			Configuration:      bucketmeta.Configuration{Versioning: versioning},
+		}
 		require.NoError(t, applyUpdate(f, updateMarker, request))
 	}
 	proposeID := func() VersionID {
@@ -366,7 +418,14 @@ func TestCommitUsesProposedVersionID(t *testing.T) {
 		return id
 	}
 	commitWithID := func(id VersionID) error {
-		return applyUpdate(f, commitObject, CommitObjectRequest{BodyRequest: BodyRequest{ContentAddress: f.newAddress("key")}, Condition: WriteCondition{ProposedID: &id}})
+		return applyUpdate(
+			f,
+			commitObject,
+			CommitObjectRequest{
+				BodyRequest: BodyRequest{ContentAddress: f.newAddress("key")},
+				Condition:   WriteCondition{ProposedID: &id},
+			},
+		)
 	}
 	requireCommit := func(id VersionID) {
 		require.NoError(t, commitWithID(id))
@@ -402,7 +461,11 @@ func TestProposedIDsThatCommitInReverseOrderStayAddressable(t *testing.T) {
 	expected := []VersionID{f.requireVersion("key", Object{})}
 	f.configureBucket(bucketmeta.Configuration{Versioning: bucketmeta.VersioningEnabled})
 	listIDsAfter := func(position VersionID) []VersionID {
-		page, err := runView(f, listVersions, ListRequest{Bucket: f.bucket, ListQuery: ListQuery{After: "key", AfterVersion: position, Limit: 10}})
+		page, err := runView(
+			f,
+			listVersions,
+			ListRequest{Bucket: f.bucket, ListQuery: ListQuery{After: "key", AfterVersion: position, Limit: 10}},
+		)
 		require.NoError(t, err)
 		ids := []VersionID{}
 		for _, entry := range page.Entries {
@@ -428,7 +491,10 @@ func TestProposedIDsThatCommitInReverseOrderStayAddressable(t *testing.T) {
 	// The second and third IDs encode the sequence numbers of other versions.
 	for _, sequence := range []uint64{500, 500, 501, 300, 200} {
 		id := newVersionID(sequence)
-		request := CommitObjectRequest{BodyRequest: BodyRequest{ContentAddress: f.newAddress("key")}, Condition: WriteCondition{ProposedID: &id}}
+		request := CommitObjectRequest{
+			BodyRequest: BodyRequest{ContentAddress: f.newAddress("key")},
+			Condition:   WriteCondition{ProposedID: &id},
+		}
 		require.NoError(t, applyUpdate(f, commitObject, request))
 		expected = slices.Insert(expected, 0, id)
 		requireVersions()
@@ -456,6 +522,9 @@ func TestLongCopyCommitsAfterChangeOfVersioning(t *testing.T) {
 	id, err := runView(f, proposeVersionID, ProposalRequest{ObjectAddress{f.bucket, "key"}, time.Now()})
 	require.NoError(t, err)
 	f.configureBucket(bucketmeta.Configuration{Versioning: bucketmeta.VersioningEnabled})
-	request := CommitObjectRequest{BodyRequest: BodyRequest{ContentAddress: f.newAddress("key")}, Condition: WriteCondition{ProposedID: &id}}
+	request := CommitObjectRequest{
+		BodyRequest: BodyRequest{ContentAddress: f.newAddress("key")},
+		Condition:   WriteCondition{ProposedID: &id},
+	}
 	knownbug.ExpectFailure(t, "F113", applyUpdate(f, commitObject, request))
 }

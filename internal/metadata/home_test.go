@@ -259,7 +259,11 @@ func TestDeliveryOverridesOnlyAnExpiredSuspensionAndFailsItsBackup(t *testing.T)
 	// Nothing has overridden this suspension, so its backup may continue.
 	require.NoError(t, updateBackup(2, suspension.Renew))
 	require.ErrorIs(t, outbox.DeliverMessages(t.Context()), suspension.ErrSuspended)
-	require.ErrorIs(t, tablet.UpdateLocally(t.Context(), f.leader, "", suspension.RequireUnsuspended), suspension.ErrSuspended)
+	require.ErrorIs(
+		t,
+		tablet.UpdateLocally(t.Context(), f.leader, "", suspension.RequireUnsuspended),
+		suspension.ErrSuspended,
+	)
 	f.requireQueueLengths(1, 0)
 
 	require.NoError(t, updateBackup(2, suspension.End))

@@ -73,7 +73,11 @@ func newHomeModel(t *testing.T, seed uint64, eventCounts map[string]int) *homeMo
 		versions: map[string][]ContentID{}, uploads: map[ContentAddress]map[int]CommitPartRequest{},
 		bodyExtents: map[string][]shard.Extent{}, committedBodies: map[ContentID][]BodyID{},
 	}
-	m.bucket = bucketmeta.Bucket{ID: bucketmeta.BucketID(NewContentID()), Tablets: modelTablets, Directory: bucketmeta.NewDirectory(1)}
+	m.bucket = bucketmeta.Bucket{
+		ID:        bucketmeta.BucketID(NewContentID()),
+		Tablets:   modelTablets,
+		Directory: bucketmeta.NewDirectory(1),
+	}
 	m.movesSlots = seed%4 >= 2
 	if seed%2 == 1 {
 		m.bucket.Configuration.Versioning = bucketmeta.VersioningEnabled
@@ -227,7 +231,8 @@ func (m *homeModel) putObject(pause pauseFunc) {
 		}
 		return applyUpdate(m.tablets[owner], extendBody, body)
 	})
-	if m.requireKind(err, ErrPreconditionFailed); hasOneRow {
+	m.requireKind(err, ErrPreconditionFailed)
+	if hasOneRow {
 		return
 	}
 	m.pauseRandomly(pause, 12)
@@ -359,7 +364,8 @@ func (m *homeModel) uploadPart(pause pauseFunc) {
 		return
 	}
 	body := m.addRow(home, BodyRequest{ContentAddress: address, Body: NewBodyID()})
-	if pause(); m.random.IntN(2) == 0 {
+	pause()
+	if m.random.IntN(2) == 0 {
 		err = applyUpdate(m.tablets[home], extendBody, body)
 		body.HasLease = true
 		body = m.addRow(home, body)
@@ -380,7 +386,8 @@ func (m *homeModel) uploadPart(pause pauseFunc) {
 	if errors.Is(err, ErrKeyMoved) {
 		err = newNoSuchUploadError(address)
 	}
-	if m.requireEnded(address, err, errkind.Unavailable); err == nil && m.uploads[address] != nil {
+	m.requireEnded(address, err, errkind.Unavailable)
+	if err == nil && m.uploads[address] != nil {
 		m.uploads[address][request.Part.Number] = request
 	}
 }
@@ -442,7 +449,8 @@ func (m *homeModel) completeUpload(pause pauseFunc) {
 	for errors.Is(err, ErrForeignContent) || errors.Is(err, ErrFenced) {
 		err = m.completeForeignUpload(pause, request, recordResult)
 	}
-	if m.requireEnded(request.ContentAddress, err, ErrInvalidPart, ErrPreconditionFailed); object.Home != 0 {
+	m.requireEnded(request.ContentAddress, err, ErrInvalidPart, ErrPreconditionFailed)
+	if object.Home != 0 {
 		m.eventCounts["foreign completion"]++
 		m.repeatCompletion(pause, request, object)
 	}
@@ -478,7 +486,8 @@ func (m *homeModel) repeatCompletion(pause pauseFunc, request CompleteUploadRequ
 		if errors.Is(err, ErrKeyMoved) {
 			return err
 		}
-		if require.Equal(m.t, slices.Contains(m.versions[request.Key], request.Content), err == nil); err != nil {
+		require.Equal(m.t, slices.Contains(m.versions[request.Key], request.Content), err == nil)
+		if err != nil {
 			return nil //nolint:nilerr // The version has been deleted.
 		}
 		m.eventCounts["repeated completion"]++
@@ -518,7 +527,9 @@ func (m *homeModel) transferKey(pause pauseFunc, key string, destination tablet.
 	region := keyspace.Region{Keys: keyspace.NewPrefixRange(key), Slots: keyspace.AllSlots}
 	start, _ := encodeBounds(region.Keys, m.bucket.ID)
 	if m.movesSlots {
-		region = keyspace.Region{Slots: keyspace.NewSlotSet(binary.LittleEndian.AppendUint64(nil, 1<<(keyspace.HashKey(key)%keyspace.MaxSlotCount)))}
+		region = keyspace.Region{
+			Slots: keyspace.NewSlotSet(binary.LittleEndian.AppendUint64(nil, 1<<(keyspace.HashKey(key)%keyspace.MaxSlotCount))),
+		}
 	}
 	m.tablets[source].requireUpdate(func(transaction *tablet.Transaction) error {
 		return cmp.Or(m.setExclusion(transaction, region, true), prepareExport(transaction, m.bucket.ID, region))
@@ -576,7 +587,8 @@ func (m *homeModel) deliverToHome(pause pauseFunc, sender, home tablet.ID) {
 	// The random IDs decide how many transactions follow, so a pause between them would make a seed irreproducible.
 	for pause(); len(messages) > 0; {
 		appliedCount, err := runUpdate(m.tablets[home], applyMessages, messages)
-		if m.requireKind(err, suspension.ErrSuspended); err != nil {
+		m.requireKind(err, suspension.ErrSuspended)
+		if err != nil {
 			return
 		}
 		messages = messages[appliedCount:]
@@ -639,7 +651,8 @@ func (m *homeModel) backUpTablets(pause pauseFunc) {
 	for id, records := range snapshots {
 		var restored metadatatest.Snapshot
 		for _, record := range records {
-			if record = audit.ResolveRecord(record); record.Key != nil {
+			record = audit.ResolveRecord(record)
+			if record.Key != nil {
 				restored = append(restored, record)
 			}
 		}
@@ -732,7 +745,8 @@ func (m *homeModel) requireConsistent(snapshots map[tablet.ID]metadatatest.Snaps
 	for key, objects := range versions {
 		slices.SortFunc(objects, func(a, b Object) int { return cmp.Compare(a.Sequence, b.Sequence) })
 		for _, version := range objects {
-			if contents[key] = append(contents[key], version.Content); !version.IsDeleteMarker {
+			contents[key] = append(contents[key], version.Content)
+			if !version.IsDeleteMarker {
 				m.requireWholeVersion(snapshots[version.Home], version, doomed)
 			}
 		}

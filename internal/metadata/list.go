@@ -44,11 +44,18 @@ func (query ListQuery) GetRemainingKeys() keyspace.KeyRange {
 	return keys
 }
 
-// listOwnedKeys passes list the leading keys of request that the tablet owns. With ErrBucketClosed it also returns the page.
-func listOwnedKeys(reader tablet.Reader, request ListRequest, list func(marker, ListRequest) (ListPage, error)) (ListPage, error) {
+// listOwnedKeys passes list the leading keys of request that the tablet owns. With ErrBucketClosed it also returns the
+// page.
+func listOwnedKeys(
+	reader tablet.Reader,
+	request ListRequest,
+	list func(marker, ListRequest) (ListPage, error),
+) (ListPage, error) {
 	requested := request.Keys.Intersect(request.GetRemainingKeys())
 	bucket, markerErr := getOpenMarker(reader, request.Bucket)
-	ownedKeys, isOwned := bucket.selectOwnedKeys(keyspace.Region{Keys: requested, Slots: cmp.Or(request.Slots, keyspace.AllSlots)})
+	ownedKeys, isOwned := bucket.selectOwnedKeys(
+		keyspace.Region{Keys: requested, Slots: cmp.Or(request.Slots, keyspace.AllSlots)},
+	)
 	if !isOwned {
 		return ListPage{}, errKeyMoved
 	}
@@ -72,13 +79,21 @@ func listObjects(reader tablet.Reader, request ListRequest) (ListPage, error) {
 func (request ListRequest) getAfterKey() []byte { return newObjectKey(request.Bucket, request.After) }
 
 func newObjectEntry(object Object) ListEntry {
-	return ListEntry{Size: object.Size, ETag: object.ETag, ModifiedAt: object.ModifiedAt, StorageClass: object.Attributes.StorageClass}
+	return ListEntry{
+		Size:         object.Size,
+		ETag:         object.ETag,
+		ModifiedAt:   object.ModifiedAt,
+		StorageClass: object.Attributes.StorageClass,
+	}
 }
 
 func newVersionEntry(version Object) ListEntry {
 	entry := newObjectEntry(version)
 	entry.Version = ListedVersion{
-		ID: version.GetVersionID(), Sequence: version.Sequence, IsLatest: version.NoncurrentAt.IsZero(), IsDeleteMarker: version.IsDeleteMarker,
+		ID:             version.GetVersionID(),
+		Sequence:       version.Sequence,
+		IsLatest:       version.NoncurrentAt.IsZero(),
+		IsDeleteMarker: version.IsDeleteMarker,
 	}
 	return entry
 }
@@ -142,9 +157,14 @@ func MergePages(pages []ListPage, limit int) (merged ListPage) {
 		merged.Entries, merged.IsTruncated = append(merged.Entries, page.Entries...), merged.IsTruncated || page.IsTruncated
 	}
 	slices.SortFunc(merged.Entries, func(a, b ListEntry) int {
-		return cmp.Or(strings.Compare(a.Key, b.Key), bytes.Compare(a.Upload[:], b.Upload[:]), cmp.Compare(b.Version.Sequence, a.Version.Sequence))
+		return cmp.Or(
+			strings.Compare(a.Key, b.Key),
+			bytes.Compare(a.Upload[:], b.Upload[:]),
+			cmp.Compare(b.Version.Sequence, a.Version.Sequence),
+		)
 	})
-	if merged.Entries = slices.Compact(merged.Entries); len(merged.Entries) > limit {
+	merged.Entries = slices.Compact(merged.Entries)
+	if len(merged.Entries) > limit {
 		merged.Entries, merged.IsTruncated = merged.Entries[:limit], true
 	}
 	return merged

@@ -52,7 +52,13 @@ func listModel(entries []ListEntry, query ListQuery) (selected []ListEntry) {
 type listFunc func(tablet.Reader, ListRequest) (ListPage, error)
 
 // listPages follows a listing to its end, and checks that exactly the pages before the last are truncated.
-func listPages(t *testing.T, reader tablet.Reader, list listFunc, request ListRequest, maxEntryCount int) (entries []ListEntry) {
+func listPages(
+	t *testing.T,
+	reader tablet.Reader,
+	list listFunc,
+	request ListRequest,
+	maxEntryCount int,
+) (entries []ListEntry) {
 	for {
 		page, err := list(reader, request)
 		require.NoError(t, err)
@@ -60,7 +66,10 @@ func listPages(t *testing.T, reader tablet.Reader, list listFunc, request ListRe
 		for _, entry := range page.Entries {
 			request.After, request.AfterUpload, request.AfterVersion = entry.Key, entry.Upload, entry.Version.GetPosition()
 			entry.Version.Sequence = 0
-			entries = append(entries, ListEntry{Key: entry.Key, IsPrefix: entry.IsPrefix, Upload: entry.Upload, Version: entry.Version})
+			entries = append(
+				entries,
+				ListEntry{Key: entry.Key, IsPrefix: entry.IsPrefix, Upload: entry.Upload, Version: entry.Version},
+			)
 		}
 		require.LessOrEqual(t, len(entries), maxEntryCount)
 		require.LessOrEqual(t, len(page.Entries), request.Limit)
@@ -79,7 +88,13 @@ func (f *fixture) requireListingEqualsModel(list listFunc, entries []ListEntry) 
 					query := ListQuery{Prefix: prefix, Delimiter: delimiter, After: after}
 					expected := listModel(entries, query)
 					for query.Limit = 1; query.Limit <= len(expected)+1; query.Limit++ {
-						require.Equal(f.t, expected, listPages(f.t, reader, list, ListRequest{Bucket: f.bucket, ListQuery: query}, len(expected)), "query %#v", query)
+						require.Equal(
+							f.t,
+							expected,
+							listPages(f.t, reader, list, ListRequest{Bucket: f.bucket, ListQuery: query}, len(expected)),
+							"query %#v",
+							query,
+						)
 					}
 				}
 			}
@@ -105,7 +120,8 @@ func TestObjectListingEqualsModel(t *testing.T) {
 	f.addAdjacentBuckets()
 	var entries []ListEntry
 	for index, key := range generateKeys(1, 80) {
-		if f.putObject(key); index%5 == 0 {
+		f.putObject(key)
+		if index%5 == 0 {
 			f.deleteKeys(key)
 		} else {
 			entries = append(entries, ListEntry{Key: key})
@@ -134,7 +150,11 @@ func FuzzObjectKeyEncoding(f *testing.F) {
 	f.Add("\x00\x01", "\x00\xff")
 	f.Fuzz(func(t *testing.T, a, b string) {
 		upload := bytes.Repeat([]byte{0xff}, len(ContentID{}))
-		encodedA, encodedB := append(newObjectKey(bucketmeta.BucketID{}, a), upload...), append(newObjectKey(bucketmeta.BucketID{}, b), upload...)
+		encodedA, encodedB := append(
+			newObjectKey(bucketmeta.BucketID{}, a),
+			upload...), append(
+			newObjectKey(bucketmeta.BucketID{}, b),
+			upload...)
 		require.Equal(t, a, parseObjectKey(encodedA))
 		require.Equal(t, strings.Compare(a, b), bytes.Compare(encodedA, encodedB))
 		require.Equal(t, strings.HasPrefix(a, b), bytes.HasPrefix(encodedA, newObjectPrefix(bucketmeta.BucketID{}, b)))
@@ -164,7 +184,9 @@ func BenchmarkListingPage(b *testing.B) {
 
 func startVersionedBucket(b *testing.B, keyCount, markerCount int) *routing.Router {
 	endpoint := rpctest.StartEndpoint(b, rpctest.NewCredentials(b), topology.Peer{ID: 1})
-	host, err := tablet.OpenHost(tablet.HostOptions{Directory: b.TempDir(), Self: endpoint.Peer, Server: endpoint.Server, Client: endpoint.Client})
+	host, err := tablet.OpenHost(
+		tablet.HostOptions{Directory: b.TempDir(), Self: endpoint.Peer, Server: endpoint.Server, Client: endpoint.Client},
+	)
 	require.NoError(b, err)
 	b.Cleanup(func() { require.NoError(b, host.Close()) })
 	RegisterHandlers(host, isNeverUnreadable, nil)
@@ -177,7 +199,12 @@ func startVersionedBucket(b *testing.B, keyCount, markerCount int) *routing.Rout
 
 func measureListing(b *testing.B, router *routing.Router, method tablet.Method[ListRequest, ListPage], limit int) {
 	listPage := func() {
-		page, err := method.Call(b.Context(), router, largeTabletID, ListRequest{Bucket: largeBucket, ListQuery: ListQuery{Limit: limit}})
+		page, err := method.Call(
+			b.Context(),
+			router,
+			largeTabletID,
+			ListRequest{Bucket: largeBucket, ListQuery: ListQuery{Limit: limit}},
+		)
 		require.NoError(b, err)
 		require.Equal(b, limit, len(page.Entries))
 	}
@@ -193,7 +220,14 @@ func measureListing(b *testing.B, router *routing.Router, method tablet.Method[L
 
 func loadVersionedBucket(b *testing.B, leader *tablet.Leader, keyCount, markerCount int) {
 	require.NoError(b, tablet.UpdateLocally(b.Context(), leader, "", func(transaction *tablet.Transaction) error {
-		_, err := updateMarker(transaction, MarkerRequest{Bucket: largeBucket, Action: CreateMarker, Configuration: bucketmeta.Configuration{Versioning: bucketmeta.VersioningEnabled}})
+		_, err := updateMarker(
+			transaction,
+			MarkerRequest{
+				Bucket:        largeBucket,
+				Action:        CreateMarker,
+				Configuration: bucketmeta.Configuration{Versioning: bucketmeta.VersioningEnabled},
+			},
+		)
 		return err
 	}))
 	updateKeys := func(count int, update func(*tablet.Transaction, ObjectAddress) error) {
@@ -208,7 +242,13 @@ func loadVersionedBucket(b *testing.B, leader *tablet.Leader, keyCount, markerCo
 	}
 	updateKeys(markerCount+keyCount, func(transaction *tablet.Transaction, address ObjectAddress) error {
 		content := NewContentID()
-		return replaceObject(transaction, address, &Object{Content: content, ETag: content.String(), ModifiedAt: time.Now()}, WriteCondition{}, InheritedAttributes{})
+		return replaceObject(
+			transaction,
+			address,
+			&Object{Content: content, ETag: content.String(), ModifiedAt: time.Now()},
+			WriteCondition{},
+			InheritedAttributes{},
+		)
 	})
 	updateKeys(markerCount, func(transaction *tablet.Transaction, address ObjectAddress) error {
 		_, err := deleteObjects(transaction, DeleteRequest{largeBucket, []DeleteTarget{{Key: address.Key}}})

@@ -16,7 +16,10 @@ import (
 	"restripe/internal/tablet/tablettest"
 )
 
-var lockedConfiguration = bucketmeta.Configuration{Versioning: bucketmeta.VersioningEnabled, ObjectLock: bucketmeta.ObjectLock{IsEnabled: true}}
+var lockedConfiguration = bucketmeta.Configuration{
+	Versioning: bucketmeta.VersioningEnabled,
+	ObjectLock: bucketmeta.ObjectLock{IsEnabled: true},
+}
 
 func TestLockedVersionIsNotRemoved(t *testing.T) {
 	f := newFixture(t)
@@ -35,11 +38,25 @@ func TestLockedVersionIsNotRemoved(t *testing.T) {
 	} {
 		for bypassesGovernance, isLocked := range map[bool]bool{false: testCase.isLocked, true: testCase.isLockedOnBypass} {
 			id := f.requireVersion(key, Object{Attributes: testCase.attributes})
-			outcomes := f.deleteTargets(DeleteTarget{Key: key}, DeleteTarget{Key: key, VersionID: id, BypassesGovernance: bypassesGovernance})
+			outcomes := f.deleteTargets(
+				DeleteTarget{Key: key},
+				DeleteTarget{Key: key, VersionID: id, BypassesGovernance: bypassesGovernance},
+			)
 			require.Nil(t, outcomes[0].Error, "a delete marker is always allowed")
-			require.Equal(t, isLocked, errkind.GetKind(outcomes[1].Error.DecodeError()) == bucketmeta.ErrLocked, "%s, bypass %t", key, bypassesGovernance)
+			require.Equal(
+				t,
+				isLocked,
+				errkind.GetKind(outcomes[1].Error.DecodeError()) == bucketmeta.ErrLocked,
+				"%s, bypass %t",
+				key,
+				bypassesGovernance,
+			)
 			f.collectGarbage(future)
-			response, err := runView(f, getObject, GetRequest{ObjectAddress: ObjectAddress{f.bucket, key}, VersionID: id, IncludePieces: true})
+			response, err := runView(
+				f,
+				getObject,
+				GetRequest{ObjectAddress: ObjectAddress{f.bucket, key}, VersionID: id, IncludePieces: true},
+			)
 			require.Equal(t, isLocked, len(response.Pieces) == 1, "%s, bypass %t: %v", key, bypassesGovernance, err)
 		}
 	}
@@ -66,7 +83,11 @@ func TestRetentionChanges(t *testing.T) {
 	} {
 		f.requireVersion("key", Object{Attributes: Attributes{Retention: testCase.from}})
 		change := AttributeChange{RetentionAttribute, Attributes{Retention: testCase.to}, testCase.bypassesGovernance}
-		err := applyUpdate(f, changeAttribute, AttributeRequest{ObjectAddress: ObjectAddress{f.bucket, "key"}, AttributeChange: change})
+		err := applyUpdate(
+			f,
+			changeAttribute,
+			AttributeRequest{ObjectAddress: ObjectAddress{f.bucket, "key"}, AttributeChange: change},
+		)
 		expected := testCase.to
 		if !testCase.isAllowed {
 			require.ErrorIs(t, err, bucketmeta.ErrLocked, "%+v", testCase)
@@ -80,11 +101,21 @@ func TestRetentionChanges(t *testing.T) {
 
 // The root refuses to suspend a bucket with Object Lock. The commit does not rely on that.
 func TestLockedNullVersionIsNotReplaced(t *testing.T) {
-	_, err := bucketmeta.ConfigurationChange{Field: bucketmeta.VersioningField, Values: bucketmeta.Configuration{Versioning: bucketmeta.VersioningSuspended}}.ApplyChange(lockedConfiguration)
+	_, err := bucketmeta.ConfigurationChange{
+		Field:  bucketmeta.VersioningField,
+		Values: bucketmeta.Configuration{Versioning: bucketmeta.VersioningSuspended},
+	}.ApplyChange(
+		lockedConfiguration,
+	)
 	require.ErrorIs(t, err, bucketmeta.ErrInvalidBucketState)
 
 	f := newFixture(t)
-	f.configureBucket(bucketmeta.Configuration{Versioning: bucketmeta.VersioningSuspended, ObjectLock: bucketmeta.ObjectLock{IsEnabled: true}})
+	f.configureBucket(
+		bucketmeta.Configuration{
+			Versioning: bucketmeta.VersioningSuspended,
+			ObjectLock: bucketmeta.ObjectLock{IsEnabled: true},
+		},
+	)
 	f.requireVersion("key", Object{Attributes: Attributes{LegalHold: LegalHoldOn}})
 	expected := f.listAllVersions()
 	_, err = f.putVersion("key", Object{})
@@ -98,11 +129,20 @@ func TestDefaultRetentionAppliesAtCompletion(t *testing.T) {
 	_, err := f.putVersion("key", Object{Attributes: Attributes{LegalHold: LegalHoldOn}})
 	require.ErrorIs(t, err, errkind.Invalid)
 	upload := f.createUpload("key")
-	f.configureBucket(bucketmeta.Configuration{Versioning: bucketmeta.VersioningEnabled, ObjectLock: bucketmeta.ObjectLock{IsEnabled: true, DefaultMode: bucketmeta.Compliance, DefaultDays: 2}})
+	f.configureBucket(
+		bucketmeta.Configuration{
+			Versioning: bucketmeta.VersioningEnabled,
+			ObjectLock: bucketmeta.ObjectLock{IsEnabled: true, DefaultMode: bucketmeta.Compliance, DefaultDays: 2},
+		},
+	)
 	object, err := f.completeUpload(upload, f.uploadPart(upload, 1, 1))
 	require.NoError(t, err)
 	require.WithinDuration(t, object.ModifiedAt.Add(48*time.Hour), object.Attributes.Retention.RetainUntil, time.Hour)
-	require.ErrorIs(t, f.deleteTargets(DeleteTarget{Key: "key", VersionID: object.VersionID})[0].Error.DecodeError(), bucketmeta.ErrLocked)
+	require.ErrorIs(
+		t,
+		f.deleteTargets(DeleteTarget{Key: "key", VersionID: object.VersionID})[0].Error.DecodeError(),
+		bucketmeta.ErrLocked,
+	)
 }
 
 func TestWritersOfAnyTargetCannotMakeDeletionRunAgain(t *testing.T) {
@@ -115,18 +155,24 @@ func TestWritersOfAnyTargetCannotMakeDeletionRunAgain(t *testing.T) {
 	defer clients.Wait()
 	_, router = tablettest.StartLeaderWithRouter(t, func(host *tablet.Host) {
 		RegisterHandlers(host, isNeverUnreadable, nil)
-		handleWrite(host, nil, contendedDeletion, DeleteRequest.listLockKeys, func(transaction *tablet.Transaction, request DeleteRequest) (DeleteResponse, error) {
-			if runCount.Add(1) <= 3 {
-				// Unless the key is locked, this write commits between the deletion's read and its commit.
-				clients.Go(func() {
-					body := BodyRequest{ContentAddress: ContentAddress{ObjectAddress{bucket, "last"}, NewContentID()}}
-					_, err := CommitObject.Call(t.Context(), router, 1, CommitObjectRequest{BodyRequest: body})
-					assert.NoError(t, err)
-				})
-				time.Sleep(200 * time.Millisecond)
-			}
-			return deleteObjects(transaction, request)
-		})
+		handleWrite(
+			host,
+			nil,
+			contendedDeletion,
+			DeleteRequest.listLockKeys,
+			func(transaction *tablet.Transaction, request DeleteRequest) (DeleteResponse, error) {
+				if runCount.Add(1) <= 3 {
+					// Unless the key is locked, this write commits between the deletion's read and its commit.
+					clients.Go(func() {
+						body := BodyRequest{ContentAddress: ContentAddress{ObjectAddress{bucket, "last"}, NewContentID()}}
+						_, err := CommitObject.Call(t.Context(), router, 1, CommitObjectRequest{BodyRequest: body})
+						assert.NoError(t, err)
+					})
+					time.Sleep(200 * time.Millisecond)
+				}
+				return deleteObjects(transaction, request)
+			},
+		)
 	})
 	_, err := UpdateMarker.Call(t.Context(), router, 1, MarkerRequest{Bucket: bucket})
 	require.NoError(t, err)

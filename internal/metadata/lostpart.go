@@ -11,13 +11,13 @@ import (
 	"restripe/internal/tablet/table"
 )
 
-// volumeScanThreshold is the number of extents after which a lostPartFinder checks the tablet's volumes, of which there are far fewer
-// than a large upload has extents.
+// volumeScanThreshold is the number of extents after which a lostPartFinder checks the tablet's volumes, of which there
+// are far fewer than a large upload has extents.
 const volumeScanThreshold = 4096
 
-// UnreadableExtentCheck reports whether too many nodes of extent are lost or replaced, and whether the return of nodes or a pending
-// decode may make it readable if it is not. Unless extent is packed, only its used slots may affect the result.
-// A packed extent is also unreadable if it touches an undecodable block.
+// UnreadableExtentCheck reports whether too many nodes of extent are lost or replaced, and whether the return of nodes
+// or a pending decode may make it readable if it is not. Unless extent is packed, only its used slots may affect the
+// result. A packed extent is also unreadable if it touches an undecodable block.
 type UnreadableExtentCheck func(volume *volumemeta.Volume, extent shard.Extent) (isUnreadable, mayRecover bool)
 
 // partState is ordered by severity. A part has the highest state of its extents.
@@ -30,8 +30,8 @@ const (
 	partLost
 )
 
-// lostPartFinder finds the parts of an upload that have an unreadable extent, an undecodable block, or a row which a restore has found lost.
-// Their records stay, because a returning node or a later restore may bring the bytes back.
+// lostPartFinder finds the parts of an upload that have an unreadable extent, an undecodable block, or a row which a
+// restore has found lost. Their records stay, because a returning node or a later restore may bring the bytes back.
 type lostPartFinder struct {
 	reader       tablet.Reader
 	content      ContentID
@@ -50,7 +50,13 @@ type rowKind struct {
 }
 
 func newLostPartFinder(reader tablet.Reader, content ContentID, isUnreadable UnreadableExtentCheck) *lostPartFinder {
-	return &lostPartFinder{reader: reader, content: content, volumes: map[shard.VolumeID]*volumemeta.Volume{}, isUnreadable: isUnreadable, availableRows: map[rowKind]bool{}}
+	return &lostPartFinder{
+		reader:        reader,
+		content:       content,
+		volumes:       map[shard.VolumeID]*volumemeta.Volume{},
+		isUnreadable:  isUnreadable,
+		availableRows: map[rowKind]bool{},
+	}
 }
 
 func (finder *lostPartFinder) isPartLost(part Part) (bool, error) {
@@ -62,14 +68,18 @@ func (finder *lostPartFinder) getPartState(part Part) (state partState, err erro
 	if finder.bodyStates != nil {
 		return finder.bodyStates[part.Body], nil
 	}
-	err = volumemeta.ExtentTable.Scan(finder.reader, table.Span{Prefix: newBodyKey(finder.content, part.Body)}, func(row table.Row[shard.Extent]) (bool, error) {
-		extentState, err := finder.getExtentState(row.Record)
-		state = max(state, extentState)
-		if finder.extentCount++; err == nil && finder.extentCount == volumeScanThreshold {
-			finder.bodyStates, err = finder.findBodyStates()
-		}
-		return state != partLost && finder.bodyStates == nil, err
-	})
+	err = volumemeta.ExtentTable.Scan(
+		finder.reader,
+		table.Span{Prefix: newBodyKey(finder.content, part.Body)},
+		func(row table.Row[shard.Extent]) (bool, error) {
+			extentState, err := finder.getExtentState(row.Record)
+			state = max(state, extentState)
+			if finder.extentCount++; err == nil && finder.extentCount == volumeScanThreshold {
+				finder.bodyStates, err = finder.findBodyStates()
+			}
+			return state != partLost && finder.bodyStates == nil, err
+		},
+	)
 	return max(state, finder.bodyStates[part.Body]), err
 }
 
@@ -102,16 +112,25 @@ func (finder *lostPartFinder) getExtentState(extent shard.Extent) (partState, er
 	return partLost, nil
 }
 
-// requireStoredParts fails with ErrInvalidPart if one of parts is lost, and with errkind.Unavailable if it needs nodes that may return. It adds
-// no condition to transaction, because each step of a wave rewrites a volume, and a loss that is found meanwhile counts as one after the completion.
-func requireStoredParts(transaction *tablet.Transaction, content ContentID, parts []Part, isUnreadable UnreadableExtentCheck) error {
+// requireStoredParts fails with ErrInvalidPart if one of parts is lost, and with errkind.Unavailable if it needs nodes
+// that may return. It adds no condition to transaction, because each step of a wave rewrites a volume, and a loss that
+// is found meanwhile counts as one after the completion.
+func requireStoredParts(
+	transaction *tablet.Transaction,
+	content ContentID,
+	parts []Part,
+	isUnreadable UnreadableExtentCheck,
+) error {
 	finder := newLostPartFinder(transaction.GetUnconditionalReader(), content, isUnreadable)
 	for _, part := range parts {
 		switch state, err := finder.getPartState(part); {
 		case err != nil:
 			return err
 		case state == partUnavailable:
-			return errkind.Unavailable.Errorf("too many chunks of part %d are unavailable: retry after its nodes have returned and it has been repaired, or upload it again", part.Number)
+			return errkind.Unavailable.Errorf(
+				"too many chunks of part %d are unavailable: retry after its nodes have returned and it has been repaired, or upload it again",
+				part.Number,
+			)
 		case state == partLost:
 			return ErrInvalidPart.Errorf("too many chunks of part %d are lost: upload it again", part.Number)
 		}
@@ -124,8 +143,9 @@ const maxUnreadableRecords = 1 << 18
 
 var errScanLimit = errors.New("the scans have reached their record limit")
 
-// findBodyStates returns the states of the bodies that have an extent in an unreadable row. All others are stored. It starts from
-// those rows, so its cost is independent of the upload's size. It returns nil if they have too many members, or may lack a member record.
+// findBodyStates returns the states of the bodies that have an extent in an unreadable row. All others are stored. It
+// starts from those rows, so its cost is independent of the upload's size. It returns nil if they have too many
+// members, or may lack a member record.
 func (finder *lostPartFinder) findBodyStates() (map[BodyID]partState, error) {
 	isIndexComplete, err := volumemeta.IsMemberIndexComplete(finder.reader)
 	if err != nil {
@@ -149,9 +169,15 @@ func (finder *lostPartFinder) findBodyStates() (map[BodyID]partState, error) {
 }
 
 // listUnreadablePrefixes returns prefixes of MemberTable that cover every extent of volume that is not stored.
-func (finder *lostPartFinder) listUnreadablePrefixes(reader tablet.Reader, volume *volumemeta.Volume) (prefixes [][]byte, err error) {
+func (finder *lostPartFinder) listUnreadablePrefixes(
+	reader tablet.Reader,
+	volume *volumemeta.Volume,
+) (prefixes [][]byte, err error) {
 	// No row needs more nodes than one that uses every slot.
-	if isUnreadable, _ := finder.isUnreadable(volume, shard.Extent{Length: int64(volume.Code.DataSlots) * shard.BlockSize}); isUnreadable {
+	if isUnreadable, _ := finder.isUnreadable(
+		volume,
+		shard.Extent{Length: int64(volume.Code.DataSlots) * shard.BlockSize},
+	); isUnreadable {
 		return [][]byte{volumemeta.NewVolumeKey(volume.ID)}, nil
 	}
 	var firstBlocks []int64
@@ -169,19 +195,23 @@ func (finder *lostPartFinder) listUnreadablePrefixes(reader tablet.Reader, volum
 
 // addBodyStates raises states by those members under prefix that belong to the upload.
 func (finder *lostPartFinder) addBodyStates(reader tablet.Reader, prefix []byte, states map[BodyID]partState) error {
-	return volumemeta.MemberTable.Scan(reader, table.Span{Prefix: prefix}, func(row table.Row[volumemeta.MemberRecord]) (bool, error) {
-		suffix, isOwn := bytes.CutPrefix(row.Record.ExtentKey, finder.content[:])
-		if !isOwn || states[BodyID(suffix)] == partLost {
-			return true, nil
-		}
-		extent, exists, err := volumemeta.ExtentTable.Get(finder.reader, row.Record.ExtentKey)
-		if !exists || err != nil {
+	return volumemeta.MemberTable.Scan(
+		reader,
+		table.Span{Prefix: prefix},
+		func(row table.Row[volumemeta.MemberRecord]) (bool, error) {
+			suffix, isOwn := bytes.CutPrefix(row.Record.ExtentKey, finder.content[:])
+			if !isOwn || states[BodyID(suffix)] == partLost {
+				return true, nil
+			}
+			extent, exists, err := volumemeta.ExtentTable.Get(finder.reader, row.Record.ExtentKey)
+			if !exists || err != nil {
+				return true, err
+			}
+			state, err := finder.getExtentState(extent)
+			states[BodyID(suffix)] = max(states[BodyID(suffix)], state)
 			return true, err
-		}
-		state, err := finder.getExtentState(extent)
-		states[BodyID(suffix)] = max(states[BodyID(suffix)], state)
-		return true, err
-	})
+		},
+	)
 }
 
 // limitedReader fails with errScanLimit once its scans, and the records that they visit, exceed remainingCount.
@@ -190,7 +220,10 @@ type limitedReader struct {
 	remainingCount int
 }
 
-func (reader *limitedReader) Scan(start, end []byte, visit func(key, value []byte, version uint64) (bool, error)) error {
+func (reader *limitedReader) Scan(
+	start, end []byte,
+	visit func(key, value []byte, version uint64) (bool, error),
+) error {
 	if reader.remainingCount--; reader.remainingCount < 0 {
 		return errScanLimit
 	}

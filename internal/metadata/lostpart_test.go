@@ -18,16 +18,24 @@ import (
 
 // The handlers of a cluster without lost nodes.
 var (
-	isNeverUnreadable               = UnreadableExtentCheck(func(*volumemeta.Volume, shard.Extent) (bool, bool) { return false, false })
+	isNeverUnreadable = UnreadableExtentCheck(
+		func(*volumemeta.Volume, shard.Extent) (bool, bool) { return false, false },
+	)
 	completeUpload, listParts = isNeverUnreadable.completeUpload, isNeverUnreadable.listParts
 )
 
 func TestPartOnGoneNodesIsNeitherListedNorCompleted(t *testing.T) {
 	f := newFixture(t)
 	upload, goneVolume := f.createUpload("key"), f.volume
-	isUnreadable := UnreadableExtentCheck(func(volume *volumemeta.Volume, _ shard.Extent) (bool, bool) { return volume.ID == goneVolume, false })
+	isUnreadable := UnreadableExtentCheck(
+		func(volume *volumemeta.Volume, _ shard.Extent) (bool, bool) { return volume.ID == goneVolume, false },
+	)
 	uploadAndComplete := func() error {
-		return applyUpdate(f, isUnreadable.completeUpload, CompleteUploadRequest{upload, Completion{Parts: []PartReference{f.uploadPart(upload, 1, 1)}}})
+		return applyUpdate(
+			f,
+			isUnreadable.completeUpload,
+			CompleteUploadRequest{upload, Completion{Parts: []PartReference{f.uploadPart(upload, 1, 1)}}},
+		)
 	}
 	require.ErrorIs(t, uploadAndComplete(), ErrInvalidPart)
 	page, err := runView(f, isUnreadable.listParts, ListPartsRequest{ContentAddress: upload, Limit: 1})
@@ -40,7 +48,9 @@ func TestPartOnGoneNodesIsNeitherListedNorCompleted(t *testing.T) {
 func TestPartOnNodesThatMayReturnIsListedAndItsCompletionIsRetryable(t *testing.T) {
 	f, areNodesLost := newFixture(t), true
 	upload := f.createUpload("key")
-	isUnreadable := UnreadableExtentCheck(func(*volumemeta.Volume, shard.Extent) (bool, bool) { return areNodesLost, areNodesLost })
+	isUnreadable := UnreadableExtentCheck(
+		func(*volumemeta.Volume, shard.Extent) (bool, bool) { return areNodesLost, areNodesLost },
+	)
 	request := CompleteUploadRequest{upload, Completion{Parts: []PartReference{f.uploadPart(upload, 1, 1)}}}
 	require.ErrorIs(t, applyUpdate(f, isUnreadable.completeUpload, request), errkind.Unavailable)
 	page, err := runView(f, isUnreadable.listParts, ListPartsRequest{ContentAddress: upload, Limit: 1})
@@ -73,7 +83,11 @@ func TestPartCheckReadsBoundedExtentsUnlessAVolumeIsUnreadable(t *testing.T) {
 	}
 	requireCounts(isNeverUnreadable, partCount, volumeScanThreshold)
 	const firstLostExtentNumber = (partCount-1)*rowsPerPart + 1
-	requireCounts(func(volume *volumemeta.Volume, _ shard.Extent) (bool, bool) { return volume.ID == f.volume, false }, partCount-1, firstLostExtentNumber)
+	requireCounts(
+		func(volume *volumemeta.Volume, _ shard.Extent) (bool, bool) { return volume.ID == f.volume, false },
+		partCount-1,
+		firstLostExtentNumber,
+	)
 	volume := f.getVolumeState().Volume
 	volume.SetUndecodableBlocks(shard.NewRanges(0, reservedBlockCount))
 	f.requireUpdate(func(transaction *tablet.Transaction) error {
@@ -84,11 +98,14 @@ func TestPartCheckReadsBoundedExtentsUnlessAVolumeIsUnreadable(t *testing.T) {
 }
 
 func TestLostPartIsNeitherListedNorCompleted(t *testing.T) {
-	checkLostPart(t, func(transaction *tablet.Transaction, volume *volumemeta.Volume, row table.Row[volumemeta.RowRecord]) {
-		volumemeta.LiveTable.Delete(transaction, row.Key)
-		volumemeta.LostTable.Put(transaction, row.Key, row.Record)
-		volume.HasLostRows = true
-	})
+	checkLostPart(
+		t,
+		func(transaction *tablet.Transaction, volume *volumemeta.Volume, row table.Row[volumemeta.RowRecord]) {
+			volumemeta.LiveTable.Delete(transaction, row.Key)
+			volumemeta.LostTable.Put(transaction, row.Key, row.Record)
+			volume.HasLostRows = true
+		},
+	)
 }
 
 func TestUndecodablePartIsNeitherListedNorCompleted(t *testing.T) {
@@ -98,7 +115,10 @@ func TestUndecodablePartIsNeitherListedNorCompleted(t *testing.T) {
 }
 
 // checkLostPart applies loseRow to the last row of the first of two parts.
-func checkLostPart(t *testing.T, loseRow func(*tablet.Transaction, *volumemeta.Volume, table.Row[volumemeta.RowRecord])) {
+func checkLostPart(
+	t *testing.T,
+	loseRow func(*tablet.Transaction, *volumemeta.Volume, table.Row[volumemeta.RowRecord]),
+) {
 	f := newFixture(t)
 	upload := f.createUpload("key")
 	first, second := f.uploadPart(upload, 1, minPartSize, 1), f.uploadPart(upload, 2, 1)
@@ -161,7 +181,10 @@ func newLargeUpload(t *testing.T) *largeUpload {
 	f.putObject("other", 1)
 	for index := range largePartCount {
 		f.openVolume()
-		upload.parts = append(upload.parts, f.uploadPart(upload.address, index+1, append(slices.Repeat([]int64{1}, largePartRowCount-1), minPartSize)...))
+		upload.parts = append(
+			upload.parts,
+			f.uploadPart(upload.address, index+1, append(slices.Repeat([]int64{1}, largePartRowCount-1), minPartSize)...),
+		)
 		upload.volumes = append(upload.volumes, f.volume)
 		f.putObject(f.volume.String(), 1)
 	}
@@ -199,12 +222,23 @@ func TestPartCheckFindsGonePartOfLargeUploadByItsMembers(t *testing.T) {
 		t.Skip("slow")
 	}
 	upload := newLargeUpload(t)
-	lastVolume, request := upload.volumes[largePartCount], CompleteUploadRequest{upload.address, Completion{Parts: upload.parts}}
+	lastVolume, request := upload.volumes[largePartCount], CompleteUploadRequest{
+		upload.address,
+		Completion{Parts: upload.parts},
+	}
 	partCount, extentCount := upload.listPartsAndCountExtents(newUnreadableVolumeCheck(lastVolume, false))
 	require.Equal(t, largePartCount-1, partCount)
 	require.Equal(t, volumeScanThreshold+1, extentCount)
-	require.ErrorIs(t, applyUpdate(upload.fixture, newUnreadableVolumeCheck(lastVolume, false).completeUpload, request), ErrInvalidPart)
-	require.ErrorIs(t, applyUpdate(upload.fixture, newUnreadableVolumeCheck(lastVolume, true).completeUpload, request), errkind.Unavailable)
+	require.ErrorIs(
+		t,
+		applyUpdate(upload.fixture, newUnreadableVolumeCheck(lastVolume, false).completeUpload, request),
+		ErrInvalidPart,
+	)
+	require.ErrorIs(
+		t,
+		applyUpdate(upload.fixture, newUnreadableVolumeCheck(lastVolume, true).completeUpload, request),
+		errkind.Unavailable,
+	)
 	// The members of a replaced part stay until its garbage is freed.
 	upload.openVolume()
 	upload.parts[largePartCount-1] = upload.uploadPart(upload.address, largePartCount, 1)
@@ -231,7 +265,11 @@ func TestPartCheckFindsUnreadableRowOfLargeUploadByItsMembers(t *testing.T) {
 			for lostPartCount, rowIndex := range []int{largePartRowCount, largePartRowCount - 1} {
 				volume := upload.getVolumeState().Volume
 				upload.requireUpdate(func(transaction *tablet.Transaction) error {
-					rows, err := volumemeta.LiveTable.List(transaction, table.Span{Prefix: volumemeta.NewVolumeKey(volume.ID)}, rowIndex+1)
+					rows, err := volumemeta.LiveTable.List(
+						transaction,
+						table.Span{Prefix: volumemeta.NewVolumeKey(volume.ID)},
+						rowIndex+1,
+					)
 					loseRow(transaction, &volume, rows[rowIndex])
 					volumemeta.VolumeTable.Put(transaction, volumemeta.NewVolumeKey(volume.ID), volume)
 					return err
@@ -251,7 +289,11 @@ func TestPartCheckReadsAllExtentsWhileMemberRecordsMayBeMissing(t *testing.T) {
 	upload := newLargeUpload(t)
 	lastVolume := upload.volumes[largePartCount]
 	upload.requireUpdate(func(transaction *tablet.Transaction) error {
-		members, err := volumemeta.MemberTable.List(transaction, table.Span{Prefix: volumemeta.NewVolumeKey(lastVolume)}, largePartRowCount)
+		members, err := volumemeta.MemberTable.List(
+			transaction,
+			table.Span{Prefix: volumemeta.NewVolumeKey(lastVolume)},
+			largePartRowCount,
+		)
 		for _, member := range members {
 			volumemeta.MemberTable.Delete(transaction, member.Key)
 		}
@@ -271,7 +313,11 @@ func TestPartCheckIgnoresUnrelatedUnreadableVolumeWithManyMembers(t *testing.T) 
 	for start := int64(0); start < maxUnreadableRecords; start += batchSize {
 		upload.requireUpdate(func(transaction *tablet.Transaction) error {
 			for offset := start; offset < start+batchSize; offset++ {
-				volumemeta.MemberTable.Put(transaction, volumemeta.NewMemberKey(shard.Extent{Volume: upload.volumes[0], Block: 1, Offset: offset}), volumemeta.MemberRecord{})
+				volumemeta.MemberTable.Put(
+					transaction,
+					volumemeta.NewMemberKey(shard.Extent{Volume: upload.volumes[0], Block: 1, Offset: offset}),
+					volumemeta.MemberRecord{},
+				)
 			}
 			return nil
 		})
@@ -281,7 +327,9 @@ func TestPartCheckIgnoresUnrelatedUnreadableVolumeWithManyMembers(t *testing.T) 
 	})
 	require.Equal(t, largePartCount-1, partCount)
 	var violation error
-	if _, extentCount := upload.listPartsAndCountExtents(newUnreadableVolumeCheck(upload.volumes[0], false)); extentCount > volumeScanThreshold {
+	if _, extentCount := upload.listPartsAndCountExtents(
+		newUnreadableVolumeCheck(upload.volumes[0], false),
+	); extentCount > volumeScanThreshold {
 		violation = fmt.Errorf("the check has read %d extents, expected at most %d", extentCount, volumeScanThreshold)
 	}
 	knownbug.ExpectFailure(t, "F199", violation)
@@ -301,7 +349,12 @@ func TestUndecodableBlocksAreBoundedWithoutOmittingAny(t *testing.T) {
 
 func TestPackedMemberTouchesOnlyItsOwnBlocks(t *testing.T) {
 	// The member has the last block of slot 1 and the first block of slot 2.
-	extent := shard.Extent{Block: 1, Offset: 7*shard.BlockSize + 1, Length: shard.BlockSize, Shape: shard.RowShape{ChunkBlocks: 4, UsedSlots: 12}}
+	extent := shard.Extent{
+		Block:  1,
+		Offset: 7*shard.BlockSize + 1,
+		Length: shard.BlockSize,
+		Shape:  shard.RowShape{ChunkBlocks: 4, UsedSlots: 12},
+	}
 	for block, expected := range []bool{false, true, false, false, true, false} {
 		volume := volumemeta.Volume{UndecodableBlocks: shard.NewRanges(int64(block), 1)}
 		require.Equal(t, expected, volume.HasUndecodableBlock(extent), "block %d", block)

@@ -23,7 +23,11 @@ func TestMemberScanStopsWhenInterruptedAndResumes(t *testing.T) {
 	f := newFixture(t)
 	f.requireUpdate(func(transaction *tablet.Transaction) error {
 		for block := range int64(extentCount) {
-			volumemeta.ExtentTable.Put(transaction, newBodyKey(NewContentID(), BodyID{}), shard.Extent{Volume: 1, Block: block, Length: 10})
+			volumemeta.ExtentTable.Put(
+				transaction,
+				newBodyKey(NewContentID(), BodyID{}),
+				shard.Extent{Volume: 1, Block: block, Length: 10},
+			)
 		}
 		return nil
 	})
@@ -56,12 +60,21 @@ func TestScanAddsNoMemberRecordWhileMetadataDisksAreLowOnSpace(t *testing.T) {
 	f := &fixture{t: t, leader: tablettest.StartLeaderOnFileSystem(t, fileSystem)}
 	setLowSpace := func(isLow bool) {
 		fileSystem.isLow.Store(isLow)
-		require.Eventually(t, func() bool { return isLow == (len(f.leader.ListMembersLowOnSpace()) > 0) }, time.Minute, time.Millisecond)
+		require.Eventually(
+			t,
+			func() bool { return isLow == (len(f.leader.ListMembersLowOnSpace()) > 0) },
+			time.Minute,
+			time.Millisecond,
+		)
 	}
 	countMembers := func() int {
-		rows, err := tablet.View(t.Context(), f.leader, func(reader tablet.Reader) ([]table.Row[volumemeta.MemberRecord], error) {
-			return volumemeta.MemberTable.List(reader, table.Span{}, 2)
-		})
+		rows, err := tablet.View(
+			t.Context(),
+			f.leader,
+			func(reader tablet.Reader) ([]table.Row[volumemeta.MemberRecord], error) {
+				return volumemeta.MemberTable.List(reader, table.Span{}, 2)
+			},
+		)
 		require.NoError(t, err)
 		return len(rows)
 	}

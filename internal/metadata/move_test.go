@@ -110,11 +110,15 @@ func listTable[Record any](f *moveFixture, records table.Table[Record]) []table.
 	return rows
 }
 
-// checkDerivedRecords computes the live rows, the members, the counters and the queue of dirty rows from the extents alone.
+// checkDerivedRecords computes the live rows, the members, the counters and the queue of dirty rows from the extents
+// alone.
 func (f *moveFixture) checkDerivedRecords() {
 	f.t.Helper()
 	referencedRows, liveBytes := map[string]shard.Extent{}, map[string]int64{}
-	usages := map[shard.VolumeID]*volumemeta.Usage{f.volume: {BlocksByUsedSlots: map[int]int64{}}, f.packedVolume: {BlocksByUsedSlots: map[int]int64{}}}
+	usages := map[shard.VolumeID]*volumemeta.Usage{
+		f.volume:       {BlocksByUsedSlots: map[int]int64{}},
+		f.packedVolume: {BlocksByUsedSlots: map[int]int64{}},
+	}
 	var expectedMembers, actualMembers, liveRows []string
 	for _, row := range listTable(f, volumemeta.ExtentTable) {
 		extent, usage := row.Record, usages[row.Record.Volume]
@@ -184,7 +188,12 @@ func TestOldCopyIsReleasedOnlyAfterDelayThatStartsWithSwap(t *testing.T) {
 func TestMoveChangesNoObjectRecord(t *testing.T) {
 	f := newMoveFixture(t)
 	f.configureBucket(lockedConfiguration)
-	f.requireVersion("key", Object{Attributes: Attributes{Retention: bucketmeta.Retention{Mode: bucketmeta.Compliance, RetainUntil: getFutureTime()}}})
+	f.requireVersion(
+		"key",
+		Object{
+			Attributes: Attributes{Retention: bucketmeta.Retention{Mode: bucketmeta.Compliance, RetainUntil: getFutureTime()}},
+		},
+	)
 	f.requireVersion("key", Object{Attributes: Attributes{LegalHold: LegalHoldOn}})
 	current, noncurrent := listTable(f, objectTable), listTable(f, historyTable)
 	require.Len(t, f.moveVolume(f.volume).Members, 2)
@@ -305,7 +314,17 @@ func TestRowWithMoreMembersThanOneCollectionBatchIsFreed(t *testing.T) {
 
 func TestUnfinishedBodiesAndPartsFollowTheirOwnersAfterMove(t *testing.T) {
 	f := newMoveFixture(t)
-	finished, aborted := f.writeBody(f.newAddress("finished"), BodyID{}, 100, 200), f.writeBody(f.newAddress("aborted"), BodyID{}, 101, 1)
+	finished, aborted := f.writeBody(
+		f.newAddress("finished"),
+		BodyID{},
+		100,
+		200,
+	), f.writeBody(
+		f.newAddress("aborted"),
+		BodyID{},
+		101,
+		1,
+	)
 	upload := f.createUpload("multipart")
 	part := f.uploadPart(upload, 1, 102, 103)
 	f.uploadPart(upload, 2, 104)
@@ -356,7 +375,10 @@ func TestMoveConflictsWithNoPutOrDelete(t *testing.T) {
 	f.putObject("key", 100)
 	body := f.writeBody(f.newAddress("key"), BodyID{}, 100)
 	require.Equal(t, 1, f.countAttempts(func(transaction *tablet.Transaction) error {
-		_, err := commitObject(transaction, CommitObjectRequest{BodyRequest: body, Object: Object{Content: body.Content, Size: 100}})
+		_, err := commitObject(
+			transaction,
+			CommitObjectRequest{BodyRequest: body, Object: Object{Content: body.Content, Size: 100}},
+		)
 		return err
 	}, moveAndRelease))
 	require.Equal(t, 1, f.countAttempts(func(transaction *tablet.Transaction) error {
@@ -393,7 +415,11 @@ func TestPagesOfMembersHoldWholeRows(t *testing.T) {
 	var pageSizes []int
 	for page := (volumemeta.MemberPage{}); !page.IsLast; {
 		var err error
-		page, err = runView(f.fixture, volumemeta.ListMembers, volumemeta.MemberQuery{Volume: f.packedVolume, StartBlock: page.NextBlock, Limit: 4})
+		page, err = runView(
+			f.fixture,
+			volumemeta.ListMembers,
+			volumemeta.MemberQuery{Volume: f.packedVolume, StartBlock: page.NextBlock, Limit: 4},
+		)
 		require.NoError(t, err)
 		pageSizes = append(pageSizes, len(page.Members))
 	}
@@ -465,7 +491,12 @@ func TestRandomMovesKeepDerivedRecordsExact(t *testing.T) {
 			f.collectGarbage(time.Time{})
 		case 5:
 			members := slices.Concat(f.listMembers(f.volume), f.listMembers(f.packedVolume))
-			if members = slices.DeleteFunc(members, func(volumemeta.Member) bool { return random.IntN(3) > 0 }); len(members) > 0 {
+			if members = slices.DeleteFunc(
+				members,
+				func(volumemeta.Member) bool { return random.IntN(3) > 0 },
+			); len(
+				members,
+			) > 0 {
 				planned = append(planned, f.planMove(members...))
 				planned[len(planned)-1].IsPartial = random.IntN(2) == 0
 			}

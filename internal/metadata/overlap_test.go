@@ -34,9 +34,15 @@ func TestExtentIsRefusedExactlyIfItOverlapsListedRow(t *testing.T) {
 		if len(listed) > 0 && random.IntN(2) == 0 {
 			// The row touches a listed one, or shares one block with it.
 			neighbour := listed[random.IntN(len(listed))]
-			blocks.Start = max(0, []int64{neighbour.GetEnd() - 1, neighbour.Start - blocks.Count}[random.IntN(2)]+random.Int64N(2))
+			blocks.Start = max(
+				0,
+				[]int64{neighbour.GetEnd() - 1, neighbour.Start - blocks.Count}[random.IntN(2)]+random.Int64N(2),
+			)
 		}
-		hasOverlap := slices.ContainsFunc(listed, func(other shard.Range) bool { return other.Start < blocks.GetEnd() && blocks.Start < other.GetEnd() })
+		hasOverlap := slices.ContainsFunc(
+			listed,
+			func(other shard.Range) bool { return other.Start < blocks.GetEnd() && blocks.Start < other.GetEnd() },
+		)
 		outcomeCounts[hasOverlap]++
 		request := f.newRowRequest(blocks)
 		err := applyUpdate(f, commitObject, request)
@@ -56,13 +62,24 @@ func TestExtentIsRefusedExactlyIfItOverlapsListedRow(t *testing.T) {
 
 func TestExtentAtEndOfLargestChunkIsRefused(t *testing.T) {
 	f := newFixture(t)
-	require.NoError(t, applyUpdate(f, commitObject, f.newRowRequest(shard.Range{Start: 5, Count: volumemeta.MaxChunkBlocks})))
-	require.ErrorIs(t, applyUpdate(f, commitObject, f.newRowRequest(shard.Range{Start: 4 + volumemeta.MaxChunkBlocks, Count: 1})), shard.ErrReused)
+	require.NoError(
+		t,
+		applyUpdate(f, commitObject, f.newRowRequest(shard.Range{Start: 5, Count: volumemeta.MaxChunkBlocks})),
+	)
+	require.ErrorIs(
+		t,
+		applyUpdate(f, commitObject, f.newRowRequest(shard.Range{Start: 4 + volumemeta.MaxChunkBlocks, Count: 1})),
+		shard.ErrReused,
+	)
 }
 
 func TestExtentMustHaveBeenReservedInThisVolume(t *testing.T) {
 	f := newFixture(t)
-	require.ErrorIs(t, applyUpdate(f, commitObject, f.newRowRequest(shard.Range{Start: reservedBlockCount - 1, Count: 2})), shard.ErrReused)
+	require.ErrorIs(
+		t,
+		applyUpdate(f, commitObject, f.newRowRequest(shard.Range{Start: reservedBlockCount - 1, Count: 2})),
+		shard.ErrReused,
+	)
 	request := f.newRowRequest(shard.Range{Start: reservedBlockCount - 2, Count: 2})
 	ofOtherVolume := request
 	ofOtherVolume.VolumeCreatedAt = time.Unix(1, 0)
@@ -149,7 +166,14 @@ func TestRowOfOneBlockIsCheckedWithoutScan(t *testing.T) {
 		var counter scanCounter
 		_, err := tablet.View(t.Context(), f.leader, func(reader tablet.Reader) (bool, error) {
 			counter.Reader = reader
-			return volumemeta.CheckRows(&counter, volumemeta.LiveTable, f.volume, block, block+1, shard.Range{Start: block, Count: 1})
+			return volumemeta.CheckRows(
+				&counter,
+				volumemeta.LiveTable,
+				f.volume,
+				block,
+				block+1,
+				shard.Range{Start: block, Count: 1},
+			)
 		})
 		require.ErrorIs(t, err, expectedErr, "block %d", block)
 		require.Zero(t, counter.scanCount, "block %d", block)
@@ -167,7 +191,13 @@ func TestExactlyOneOfSimultaneousOverlappingRowsCommits(t *testing.T) {
 			commits.Go(func() { errs[index] = applyUpdate(f, commitObject, request) })
 		}
 		commits.Wait()
-		require.Equal(t, []error{nil}, slices.DeleteFunc(errs, func(err error) bool { return errors.Is(err, shard.ErrReused) }), "round %d", round)
+		require.Equal(
+			t,
+			[]error{nil},
+			slices.DeleteFunc(errs, func(err error) bool { return errors.Is(err, shard.ErrReused) }),
+			"round %d",
+			round,
+		)
 	}
 }
 

@@ -67,7 +67,8 @@ func (bucket marker) listSoleRanges() (ranges []keyspace.KeyRange) {
 		if excluded == "" {
 			ranges = append(ranges, keyspace.KeyRange{Start: start, End: end})
 		}
-		if start = end; start == "" {
+		start = end
+		if start == "" {
 			return ranges
 		}
 	}
@@ -88,7 +89,13 @@ func (bucket *marker) limitToSlots(reader tablet.Reader, id bucketmeta.BucketID,
 }
 
 // storeOwnership stores the marker of a bucket with region included or excluded.
-func storeOwnership(transaction *tablet.Transaction, id bucketmeta.BucketID, bucket marker, region keyspace.Region, isOwned bool) {
+func storeOwnership(
+	transaction *tablet.Transaction,
+	id bucketmeta.BucketID,
+	bucket marker,
+	region keyspace.Region,
+	isOwned bool,
+) {
 	bucket.Excluded = bucket.Excluded.SetMembership(region, !isOwned)
 	markerTable.Put(transaction, id[:], bucket)
 	if bucket.Excluded == "" || bucket.Excluded == keyspace.AllKeys {

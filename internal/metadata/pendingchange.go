@@ -25,7 +25,12 @@ func FinishChange(ctx context.Context, router *routing.Router, bucket bucketmeta
 			return err
 		}
 	}
-	_, err := bucketmeta.EndChange.Call(ctx, router, RootTablet, bucketmeta.Bucket{Name: bucket.Name, ID: bucket.ID, ConfigurationEpoch: bucket.ConfigurationEpoch})
+	_, err := bucketmeta.EndChange.Call(
+		ctx,
+		router,
+		RootTablet,
+		bucketmeta.Bucket{Name: bucket.Name, ID: bucket.ID, ConfigurationEpoch: bucket.ConfigurationEpoch},
+	)
 	return err
 }
 
@@ -49,22 +54,28 @@ func UpdateMarkers(ctx context.Context, router *routing.Router, bucket bucketmet
 // pendingChangeInterval is how long the root's leader leaves a change to the gateway that has begun it.
 const pendingChangeInterval = time.Second
 
-// FinishAbandonedChanges runs on the root's leader until ctx ends. It finishes the changes of bucket configurations whose
-// gateway has stopped, so that none takes effect much later. They cannot be undone, because some tablets may have them already.
+// FinishAbandonedChanges runs on the root's leader until ctx ends. It finishes the changes of bucket configurations
+// whose gateway has stopped, so that none takes effect much later. They cannot be undone, because some tablets may have
+// them already.
 func FinishAbandonedChanges(ctx context.Context, leader *tablet.Leader, router *routing.Router) {
 	var previousVersions map[string]uint64
-	clock.RunPeriodically(ctx, "finish changes of bucket configurations", pendingChangeInterval, func(ctx context.Context) error {
-		versions, err := bucketmeta.ListPendingChanges(ctx, leader)
-		var changes errgroup.Group
-		changes.SetLimit(markerConcurrency)
-		for name, version := range versions {
-			if version == previousVersions[name] {
-				changes.Go(func() error { return finishChangeByName(ctx, router, name) })
+	clock.RunPeriodically(
+		ctx,
+		"finish changes of bucket configurations",
+		pendingChangeInterval,
+		func(ctx context.Context) error {
+			versions, err := bucketmeta.ListPendingChanges(ctx, leader)
+			var changes errgroup.Group
+			changes.SetLimit(markerConcurrency)
+			for name, version := range versions {
+				if version == previousVersions[name] {
+					changes.Go(func() error { return finishChangeByName(ctx, router, name) })
+				}
 			}
-		}
-		previousVersions = versions
-		return errors.Join(err, changes.Wait())
-	})
+			previousVersions = versions
+			return errors.Join(err, changes.Wait())
+		},
+	)
 }
 
 func finishChangeByName(ctx context.Context, router *routing.Router, name string) error {

@@ -40,7 +40,12 @@ func measureLeadingKeys(reader tablet.Reader, request measurementRequest) (resul
 // SelectKeysByCount returns the first of keys that have about recordCount records in a tablet, which must be positive,
 // or all keys if they have fewer. It also returns the number of their records.
 func SelectKeysByCount(
-	ctx context.Context, router *routing.Router, id tablet.ID, bucket bucketmeta.BucketID, keys keyspace.KeyRange, recordCount int64,
+	ctx context.Context,
+	router *routing.Router,
+	id tablet.ID,
+	bucket bucketmeta.BucketID,
+	keys keyspace.KeyRange,
+	recordCount int64,
 ) (selected keyspace.KeyRange, selectedCount int64, err error) {
 	for remaining := keys; ; {
 		// Both the current and the noncurrent versions can reach the limit.
@@ -61,7 +66,12 @@ func SelectKeysByCount(
 const maxTailRecords = 100_000
 
 // FindOlderKey returns the first of keys whose current version was written before cutoff, or keys.End if there is none.
-func FindOlderKey(reader tablet.Reader, bucket bucketmeta.BucketID, keys keyspace.KeyRange, cutoff time.Time) (string, error) {
+func FindOlderKey(
+	reader tablet.Reader,
+	bucket bucketmeta.BucketID,
+	keys keyspace.KeyRange,
+	cutoff time.Time,
+) (string, error) {
 	start, end := encodeBounds(keys, bucket)
 	recordCount := 0
 	err := objectTable.ScanRange(reader, start, end, func(row table.Row[Object]) (bool, error) {
@@ -122,7 +132,11 @@ func ReadPartialShares(reader tablet.Reader) (map[bucketmeta.BucketID]PartialSha
 	})
 }
 
-func hasKeyRecords(reader tablet.Reader, bucket bucketmeta.BucketID, keys keyspace.KeyRange) (hasRecords bool, err error) {
+func hasKeyRecords(
+	reader tablet.Reader,
+	bucket bucketmeta.BucketID,
+	keys keyspace.KeyRange,
+) (hasRecords bool, err error) {
 	for _, prefix := range keyTables {
 		err := scanKeyTable(reader, prefix, bucket, keys, nil, func(tablet.Record) bool {
 			hasRecords = true

@@ -22,7 +22,8 @@ const maxPieceCount = 64
 const (
 	GetObject tablet.Method[GetRequest, GetResponse] = "metadata.GetObject"
 	// GetContent is a method of the home of a foreign version, for which GetObject returns neither parts nor pieces. Its
-	// response has no Object. If the version has been freed since, it has no pieces, and parts fail with errkind.Unavailable.
+	// response has no Object. If the version has been freed since, it has no pieces, and parts fail with
+	// errkind.Unavailable.
 	GetContent tablet.Method[ContentRequest, GetResponse] = "metadata.GetContent"
 	// ListPieces returns a later page of a pinned content.
 	ListPieces tablet.Method[PieceRequest, []Piece] = "metadata.ListPieces"
@@ -59,7 +60,8 @@ type PartSelection struct {
 	AfterNumber, Limit int
 }
 
-// GetResponse holds a version, which may be a delete marker, its selected parts and its first page of pieces, from one snapshot.
+// GetResponse holds a version, which may be a delete marker, its selected parts and its first page of pieces, from one
+// snapshot.
 type GetResponse struct {
 	Object Object
 	Pieces []Piece
@@ -120,7 +122,8 @@ func (object Object) NewPieceRequest(start, end int64) PieceRequest {
 	}
 }
 
-// getVersion may return a delete marker. It sets Expiry, and reports the null version of a versioned bucket as NullVersion.
+// getVersion may return a delete marker. It sets Expiry, and reports the null version of a versioned bucket as
+// NullVersion.
 func getVersion(reader tablet.Reader, address ObjectAddress, id VersionID) (Object, error) {
 	versions, err := loadVersionsForRead(reader, address)
 	if err != nil {
@@ -140,7 +143,10 @@ func (versions *keyVersions) getExpiry(version Object) (lifecycle.Expiry, error)
 	if !versions.marker.HasLifecycle || version.IsDeleteMarker || !version.NoncurrentAt.IsZero() {
 		return lifecycle.Expiry{}, nil
 	}
-	rules, err := decodedRules.getRules(versions.reader, ruleSetID{versions.address.Bucket, versions.marker.ConfigurationEpoch})
+	rules, err := decodedRules.getRules(
+		versions.reader,
+		ruleSetID{versions.address.Bucket, versions.marker.ConfigurationEpoch},
+	)
 	return rules.GetCurrentExpiry(newSubject(versions.address.Key, version), version.ModifiedAt), err
 }
 
@@ -163,7 +169,10 @@ func getContent(reader tablet.Reader, request ContentRequest) (response GetRespo
 	offset, length, _ := request.Range.ResolveRange(object.Size)
 	if partCount := request.countParts(); partCount > 0 {
 		address := ContentAddress{request.ObjectAddress, object.Content}
-		if response.Parts, err = listObjectParts(reader, ListPartsRequest{address, request.Parts.AfterNumber, partCount}); err != nil {
+		if response.Parts, err = listObjectParts(
+			reader,
+			ListPartsRequest{address, request.Parts.AfterNumber, partCount},
+		); err != nil {
 			return response, err
 		}
 		for index, part := range response.Parts {
@@ -194,10 +203,15 @@ func listPieces(reader tablet.Reader, request PieceRequest) (pieces []Piece, err
 			}
 			piece.Offset = bodyOffset + table.GetFinalInteger(row.Key) - piece.GetLength()
 			var err error
-			if index := slices.IndexFunc(pieces, func(other Piece) bool { return other.Extent.Volume == piece.Extent.Volume }); index >= 0 {
+			if index := slices.IndexFunc(
+				pieces,
+				func(other Piece) bool { return other.Extent.Volume == piece.Extent.Volume },
+			); index >= 0 {
 				piece.VolumeVersion = pieces[index].VolumeVersion
 			} else {
-				piece.VolumeRecord, piece.VolumeVersion, err = reader.Get(volumemeta.VolumeTable.NewKey(volumemeta.NewVolumeKey(piece.Extent.Volume)))
+				piece.VolumeRecord, piece.VolumeVersion, err = reader.Get(
+					volumemeta.VolumeTable.NewKey(volumemeta.NewVolumeKey(piece.Extent.Volume)),
+				)
 			}
 			pieces = append(pieces, piece)
 			return needsMore(), err
@@ -207,10 +221,14 @@ func listPieces(reader tablet.Reader, request PieceRequest) (pieces []Piece, err
 		err = appendBody(BodyID{}, 0)
 		return pieces, err
 	}
-	err = segmentTable.Scan(reader, newOffsetSpan(request.Content[:], request.Start), func(row table.Row[Part]) (bool, error) {
-		err := appendBody(row.Record.Body, table.GetFinalInteger(row.Key)-row.Record.Size)
-		return needsMore(), err
-	})
+	err = segmentTable.Scan(
+		reader,
+		newOffsetSpan(request.Content[:], request.Start),
+		func(row table.Row[Part]) (bool, error) {
+			err := appendBody(row.Record.Body, table.GetFinalInteger(row.Key)-row.Record.Size)
+			return needsMore(), err
+		},
+	)
 	return pieces, err
 }
 

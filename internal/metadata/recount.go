@@ -164,7 +164,8 @@ func (counter *recounter) compareBuckets(step *recountStep, start []byte) error 
 		if step.versions[bucketmeta.BucketID(id)], err = counter.compareVersions(bucketmeta.BucketID(id)); err != nil {
 			return err
 		}
-		if start = table.GetPrefixEnd(id); start == nil {
+		start = table.GetPrefixEnd(id)
+		if start == nil {
 			return nil
 		}
 	}

@@ -18,7 +18,8 @@ type RestoreBatch struct {
 	Epoch   volumemeta.RestoreEpoch
 	Records []tablet.Record
 	Buckets []bucketmeta.Bucket
-	// RecoveredRow follows all Records of its tablet. The first row of a volume that the backup lacks comes with RecoveredVolume.
+	// RecoveredRow follows all Records of its tablet. The first row of a volume that the backup lacks comes with
+	// RecoveredVolume.
 	RecoveredRow    *volumemeta.RecoveredRow `cbor:",omitempty"`
 	RecoveredVolume *volumemeta.Volume       `cbor:",omitempty"`
 }
@@ -41,7 +42,10 @@ func restoreBatch(transaction *tablet.Transaction, id tablet.ID, batch RestoreBa
 			return err
 		}
 		restored := marker{DeletionEpoch: bucket.DeletionEpoch, Excluded: stored.Excluded}
-		restored.installConfiguration(transaction, MarkerRequest{Bucket: bucket.ID, Configuration: bucket.Configuration, ConfigurationEpoch: bucket.ConfigurationEpoch})
+		restored.installConfiguration(
+			transaction,
+			MarkerRequest{Bucket: bucket.ID, Configuration: bucket.Configuration, ConfigurationEpoch: bucket.ConfigurationEpoch},
+		)
 		markerTable.Put(transaction, bucket.ID[:], restored)
 	}
 	if batch.RecoveredVolume != nil {
@@ -56,13 +60,22 @@ func restoreBatch(transaction *tablet.Transaction, id tablet.ID, batch RestoreBa
 }
 
 func handleRestore(host *tablet.Host) {
-	RestoreRecords.Handle(host, func(ctx context.Context, leader *tablet.Leader, id tablet.RequestID, batch RestoreBatch) (Empty, error) {
-		if err := leader.CheckRestoreEpoch(uint32(batch.Epoch)); err != nil {
-			return Empty{}, err
-		}
-		// A large batch can be slow to arrive, and a node accepts it only during a restore.
-		return tablet.Update(tablet.WithoutDeadline(ctx), leader, id, "", func(transaction *tablet.Transaction) (Empty, error) {
-			return Empty{}, restoreBatch(transaction, leader.GetID(), batch)
-		})
-	})
+	RestoreRecords.Handle(
+		host,
+		func(ctx context.Context, leader *tablet.Leader, id tablet.RequestID, batch RestoreBatch) (Empty, error) {
+			if err := leader.CheckRestoreEpoch(uint32(batch.Epoch)); err != nil {
+				return Empty{}, err
+			}
+			// A large batch can be slow to arrive, and a node accepts it only during a restore.
+			return tablet.Update(
+				tablet.WithoutDeadline(ctx),
+				leader,
+				id,
+				"",
+				func(transaction *tablet.Transaction) (Empty, error) {
+					return Empty{}, restoreBatch(transaction, leader.GetID(), batch)
+				},
+			)
+		},
+	)
 }

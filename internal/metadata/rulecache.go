@@ -40,7 +40,10 @@ type ruleCache struct {
 
 func newRuleCache(maxBytes int) *ruleCache {
 	cache := &ruleCache{maxBytes: maxBytes}
-	cache.entries, _ = simplelru.NewLRU(maxCachedRuleSetCount, func(_ ruleSetID, evicted ruleSet) { cache.usedBytes -= evicted.encodedBytes })
+	cache.entries, _ = simplelru.NewLRU(
+		maxCachedRuleSetCount,
+		func(_ ruleSetID, evicted ruleSet) { cache.usedBytes -= evicted.encodedBytes },
+	)
 	return cache
 }
 

@@ -56,11 +56,18 @@ func (reference ContentReference) VisitPieces(reader tablet.Reader, visit func(P
 		}
 		return version.Size, VisitLocalPieces(reader, version, visit)
 	}
-	parts, err := scanParts(reader, ListPartsRequest{ContentAddress: ContentAddress{Content: reference.Content}, Limit: math.MaxInt})
+	parts, err := scanParts(
+		reader,
+		ListPartsRequest{ContentAddress: ContentAddress{Content: reference.Content}, Limit: math.MaxInt},
+	)
 	visitExtent := func(row table.Row[shard.Extent]) (bool, error) { return true, visit(Piece{Extent: row.Record}) }
 	for _, part := range parts {
 		size += part.Size
-		if err := volumemeta.ExtentTable.Scan(reader, table.Span{Prefix: newBodyKey(reference.Content, part.Body)}, visitExtent); err != nil {
+		if err := volumemeta.ExtentTable.Scan(
+			reader,
+			table.Span{Prefix: newBodyKey(reference.Content, part.Body)},
+			visitExtent,
+		); err != nil {
 			return size, err
 		}
 	}

@@ -105,7 +105,8 @@ func (audit *TabletAudit) addMarker(record tablet.Record) error {
 			return errkind.Corrupt.Errorf(
 				"tablet %d and the root disagree on the owner of the keys %s of bucket %q", audit.id, keys, bucket.Name)
 		}
-		if start = keys.End; start == "" {
+		start = keys.End
+		if start == "" {
 			return nil
 		}
 	}
@@ -120,7 +121,10 @@ type SnapshotAudit struct {
 }
 
 // CompareSnapshots takes the audits of all object tablets. It fails unless each key has exactly one owner.
-func CompareSnapshots(buckets map[bucketmeta.BucketID]*bucketmeta.Bucket, audits map[tablet.ID]*TabletAudit) (SnapshotAudit, error) {
+func CompareSnapshots(
+	buckets map[bucketmeta.BucketID]*bucketmeta.Bucket,
+	audits map[tablet.ID]*TabletAudit,
+) (SnapshotAudit, error) {
 	for _, bucket := range buckets {
 		// A bucket that was created during the backup can lack its markers, and has had no transfer.
 		for _, id := range bucket.Tablets {

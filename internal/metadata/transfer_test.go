@@ -31,7 +31,11 @@ func (f *fixture) startDestination(request MarkerRequest) *fixture {
 }
 
 func (f *fixture) newBatchRequest(number uint64, keys keyspace.KeyRange) BatchRequest {
-	return BatchRequest{BatchID: BatchID{f.bucket, number}, Remaining: keyspace.Region{Keys: keys, Slots: keyspace.AllSlots}, InitialSlots: keyspace.AllSlots}
+	return BatchRequest{
+		BatchID:      BatchID{f.bucket, number},
+		Remaining:    keyspace.Region{Keys: keys, Slots: keyspace.AllSlots},
+		InitialSlots: keyspace.AllSlots,
+	}
 }
 
 // sendChunks returns the chunks of a batch without delivering them.
@@ -178,7 +182,11 @@ func TestTailBatchBeginsAtTheLastObject(t *testing.T) {
 	request.Remaining.Keys.End, request.Remaining.Slots, request.IsTail = end, keyspace.AllSlots.SelectHalf(), true
 	chunks, err := source.sendBatch(request)
 	require.NoError(t, err)
-	require.Equal(t, keyspace.Region{Keys: keyspace.KeyRange{Start: "log/00999", End: "old"}, Slots: "\xaa"}, chunks[0].Region)
+	require.Equal(
+		t,
+		keyspace.Region{Keys: keyspace.KeyRange{Start: "log/00999", End: "old"}, Slots: "\xaa"},
+		chunks[0].Region,
+	)
 }
 
 func TestFormerOwnerKeepsNoLifecycleRules(t *testing.T) {
@@ -187,7 +195,10 @@ func TestFormerOwnerKeepsNoLifecycleRules(t *testing.T) {
 	source.applyMarkerAction(ConfigureMarker, 1, configuration)
 	_, err := source.sendChunks(1, keyspace.KeyRange{})
 	require.NoError(t, err)
-	state := bucketmeta.TransferState{Bucket: bucketmeta.Bucket{ID: source.bucket, Directory: bucketmeta.NewDirectory(2)}, Transfer: bucketmeta.Transfer{Source: 1, BatchNumber: 1}}
+	state := bucketmeta.TransferState{
+		Bucket:   bucketmeta.Bucket{ID: source.bucket, Directory: bucketmeta.NewDirectory(2)},
+		Transfer: bucketmeta.Transfer{Source: 1, BatchNumber: 1},
+	}
 	request := NewBatchDeletion(state)
 	// A transfer to the source may have prepared its marker already.
 	state.Bucket.Directory.Transfers = []bucketmeta.Transfer{{Destination: 1}}

@@ -48,7 +48,11 @@ func newTransferModel(t *testing.T, seed uint64, eventCounts map[string]int) *tr
 		tablets: map[tablet.ID]*fixture{}, nextSteps: map[uint64]func(){}, etags: map[string]string{},
 		eventCounts: eventCounts,
 	}
-	bucket := bucketmeta.Bucket{Name: "bucket", ID: bucketmeta.BucketID{1}, Tablets: []tablet.ID{1, 2, 3, 4}[:max(1, seed%5)]}
+	bucket := bucketmeta.Bucket{
+		Name:    "bucket",
+		ID:      bucketmeta.BucketID{1},
+		Tablets: []tablet.ID{1, 2, 3, 4}[:max(1, seed%5)],
+	}
 	bucket.Configuration.Lifecycle = modelRules
 	// The other seeds have the bucket of an earlier release.
 	if seed%5 == 0 {
@@ -110,7 +114,10 @@ func (m *transferModel) beginTransfer() {
 	bucket := m.getBucket()
 	keys, shares := bucket.LocateKeys(metadatatest.BoundaryKeys[m.random.IntN(len(metadatatest.BoundaryKeys))])
 	request := bucketmeta.TransferRequest{
-		Name: bucket.Name, ID: bucket.ID, Keys: keys, Slots: shares[m.random.IntN(len(shares))].Slots,
+		Name:        bucket.Name,
+		ID:          bucket.ID,
+		Keys:        keys,
+		Slots:       shares[m.random.IntN(len(shares))].Slots,
 		Destination: tablet.ID(1 + m.random.IntN(transferModelTabletCount)),
 		Reason:      []bucketmeta.TransferReason{bucketmeta.LoadSplit, bucketmeta.TailSplit, bucketmeta.Conversion}[m.random.IntN(3)],
 	}

@@ -111,7 +111,11 @@ func SendBatch(
 	return sent, nil
 }
 
-func excludeBatch(transaction *tablet.Transaction, request BatchRequest, region keyspace.Region) (outgoingBatch, error) {
+func excludeBatch(
+	transaction *tablet.Transaction,
+	request BatchRequest,
+	region keyspace.Region,
+) (outgoingBatch, error) {
 	id := request.BatchID
 	batch, isOpen, err := outgoingTable.Get(transaction, id.Bucket[:])
 	if err != nil || isOpen && batch.Number == id.Number {
@@ -140,7 +144,12 @@ func excludeBatch(transaction *tablet.Transaction, request BatchRequest, region 
 
 // selectLeadingKeys returns the first of keys, up to where a key table has more than recordLimit records or
 // maxBatchBytes. recordLimit must be positive. The result is not empty.
-func selectLeadingKeys(reader tablet.Reader, bucket bucketmeta.BucketID, keys keyspace.KeyRange, recordLimit int) (keyspace.KeyRange, error) {
+func selectLeadingKeys(
+	reader tablet.Reader,
+	bucket bucketmeta.BucketID,
+	keys keyspace.KeyRange,
+	recordLimit int,
+) (keyspace.KeyRange, error) {
 	for _, prefix := range keyTables {
 		recordCount, byteCount := 0, 0
 		var previous []byte
@@ -204,7 +213,8 @@ func readChunk(
 			if !region.Slots.HasKey(parseObjectKey(record.Key[1:])) {
 				return true
 			}
-			if isLast = len(records) < maxChunkRecords && byteCount < maxChunkBytes; isLast {
+			isLast = len(records) < maxChunkRecords && byteCount < maxChunkBytes
+			if isLast {
 				records = append(records, tablet.Record{Key: bytes.Clone(record.Key), Value: bytes.Clone(record.Value)})
 				byteCount += len(record.Key) + len(record.Value)
 			}
@@ -320,8 +330,12 @@ func countTransferredRecords(
 func NewBatchRequest(state bucketmeta.TransferState) BatchRequest {
 	directory, transfer := state.Bucket.Directory, state.Transfer
 	return BatchRequest{
-		BatchID:   BatchID{state.Bucket.ID, transfer.BatchNumber},
-		Remaining: directory.FindFirstRegion(transfer.Region, transfer.Source), IsTail: transfer.Reason == bucketmeta.TailSplit,
+		BatchID: BatchID{state.Bucket.ID, transfer.BatchNumber},
+		Remaining: directory.FindFirstRegion(
+			transfer.Region,
+			transfer.Source,
+		),
+		IsTail:       transfer.Reason == bucketmeta.TailSplit,
 		InitialSlots: directory.Ranges[0].GetSlots(transfer.Source),
 	}
 }

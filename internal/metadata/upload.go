@@ -121,7 +121,10 @@ type CompleteUploadRequest struct {
 	Completion
 }
 
-func (isUnreadable UnreadableExtentCheck) completeUpload(transaction *tablet.Transaction, request CompleteUploadRequest) (Object, error) {
+func (isUnreadable UnreadableExtentCheck) completeUpload(
+	transaction *tablet.Transaction,
+	request CompleteUploadRequest,
+) (Object, error) {
 	upload, err := getUpload(transaction, request.ContentAddress)
 	switch {
 	case errors.Is(err, ErrNoSuchUpload):
@@ -142,8 +145,8 @@ func (isUnreadable UnreadableExtentCheck) completeUpload(transaction *tablet.Tra
 	return object, err
 }
 
-// assembleObject checks the selected parts, and adds a segment that locates each by object offset. It returns the fields
-// of the version that depend on them.
+// assembleObject checks the selected parts, and adds a segment that locates each by object offset. It returns the
+// fields of the version that depend on them.
 func (isUnreadable UnreadableExtentCheck) assembleObject(
 	transaction *tablet.Transaction, request CompleteUploadRequest, scheme ChecksumScheme,
 ) (object Object, parts partDivision, err error) {
@@ -183,8 +186,8 @@ func publishUpload(
 	return object, err
 }
 
-// partDivision holds the parts of an upload in ascending order, with their numbers in the upload. The selected ones have
-// their offsets set.
+// partDivision holds the parts of an upload in ascending order, with their numbers in the upload. The selected ones
+// have their offsets set.
 type partDivision struct {
 	selected, unused []Part
 }
@@ -251,14 +254,21 @@ func (isUnreadable UnreadableExtentCheck) listParts(reader tablet.Reader, reques
 	}
 	upload, err := readUpload(reader, request.ContentAddress)
 	if err != nil || upload.Home != 0 {
-		return PartPage{ChecksumScheme: upload.ChecksumScheme, StorageClass: upload.Attributes.StorageClass, Home: upload.Home}, err
+		return PartPage{
+			ChecksumScheme: upload.ChecksumScheme,
+			StorageClass:   upload.Attributes.StorageClass,
+			Home:           upload.Home,
+		}, err
 	}
 	page, err := isUnreadable.readPartPage(reader, request)
 	page.ChecksumScheme, page.StorageClass = upload.ChecksumScheme, upload.Attributes.StorageClass
 	return page, err
 }
 
-func (isUnreadable UnreadableExtentCheck) readPartPage(reader tablet.Reader, request ListPartsRequest) (PartPage, error) {
+func (isUnreadable UnreadableExtentCheck) readPartPage(
+	reader tablet.Reader,
+	request ListPartsRequest,
+) (PartPage, error) {
 	limit := request.Limit
 	request.Limit++
 	parts, err := scanFilteredParts(reader, request, newLostPartFinder(reader, request.Content, isUnreadable).isPartLost)
@@ -278,16 +288,24 @@ func scanParts(reader tablet.Reader, request ListPartsRequest) ([]Part, error) {
 	return scanFilteredParts(reader, request, func(Part) (bool, error) { return false, nil })
 }
 
-func scanFilteredParts(reader tablet.Reader, request ListPartsRequest, isOmitted func(Part) (bool, error)) (parts []Part, err error) {
+func scanFilteredParts(
+	reader tablet.Reader,
+	request ListPartsRequest,
+	isOmitted func(Part) (bool, error),
+) (parts []Part, err error) {
 	if request.Limit == 0 {
 		return nil, nil
 	}
-	err = partTable.Scan(reader, newOffsetSpan(request.Content[:], int64(request.AfterNumber)), func(row table.Row[Part]) (bool, error) {
-		shouldOmit, err := isOmitted(row.Record)
-		if !shouldOmit {
-			parts = append(parts, row.Record)
-		}
-		return len(parts) < request.Limit, err
-	})
+	err = partTable.Scan(
+		reader,
+		newOffsetSpan(request.Content[:], int64(request.AfterNumber)),
+		func(row table.Row[Part]) (bool, error) {
+			shouldOmit, err := isOmitted(row.Record)
+			if !shouldOmit {
+				parts = append(parts, row.Record)
+			}
+			return len(parts) < request.Limit, err
+		},
+	)
 	return parts, err
 }

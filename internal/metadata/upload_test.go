@@ -46,7 +46,19 @@ func TestRefusedCompletionKeepsTheUpload(t *testing.T) {
 	f := newFixture(t)
 	f.putObject("key", 1)
 	upload := f.createUpload("key")
-	large, small, last := f.uploadPart(upload, 1, minPartSize), f.uploadPart(upload, 2, minPartSize-1), f.uploadPart(upload, 4, 1)
+	large, small, last := f.uploadPart(
+		upload,
+		1,
+		minPartSize,
+	), f.uploadPart(
+		upload,
+		2,
+		minPartSize-1,
+	), f.uploadPart(
+		upload,
+		4,
+		1,
+	)
 	for name, parts := range map[string][]PartReference{
 		"absent":    {large, {Number: 3, ETag: last.ETag}},
 		"duplicate": {large, large},
@@ -59,7 +71,10 @@ func TestRefusedCompletionKeepsTheUpload(t *testing.T) {
 	}
 	_, err := f.completeUpload(upload, small, last)
 	require.ErrorIs(t, err, ErrPartTooSmall)
-	conditional := CompleteUploadRequest{upload, Completion{Parts: []PartReference{large}, Condition: WriteCondition{IfAbsent: true}}}
+	conditional := CompleteUploadRequest{
+		upload,
+		Completion{Parts: []PartReference{large}, Condition: WriteCondition{IfAbsent: true}},
+	}
 	require.ErrorIs(t, applyUpdate(f, completeUpload, conditional), ErrPreconditionFailed)
 
 	require.False(t, f.collectGarbage(time.Time{}))
@@ -99,7 +114,12 @@ func TestUploadExpiresAfterItsLastPart(t *testing.T) {
 func TestPiecePagesCoverEveryRange(t *testing.T) {
 	f := newFixture(t)
 	upload := f.createUpload("key")
-	partRows := [][]int64{slices.Repeat([]int64{minPartSize / 64}, maxPieceCount+3), {minPartSize}, {minPartSize, shard.BlockSize, 1}, {}}
+	partRows := [][]int64{
+		slices.Repeat([]int64{minPartSize / 64}, maxPieceCount+3),
+		{minPartSize},
+		{minPartSize, shard.BlockSize, 1},
+		{},
+	}
 	var references []PartReference
 	for index, rowLengths := range partRows {
 		references = append(references, f.uploadPart(upload, index+1, rowLengths...))
@@ -118,13 +138,22 @@ func TestPiecePagesCoverEveryRange(t *testing.T) {
 				require.Equal(t, end, piece.Offset)
 				end = piece.GetEnd()
 			}
-			require.True(t, len(pieces) == maxPieceCount || len(pieces) < maxPieceCount && end == object.Size, "%d pieces end at %d", len(pieces), end)
+			require.True(
+				t,
+				len(pieces) == maxPieceCount || len(pieces) < maxPieceCount && end == object.Size,
+				"%d pieces end at %d",
+				len(pieces),
+				end,
+			)
 
 			pieces, err = runView(f, listPieces, object.NewPieceRequest(start, rowOffset+length))
 			require.NoError(t, err)
 			require.Len(t, pieces, 1)
 		}
-		rowOffset, rowBlock = rowOffset+length, rowBlock+shard.GetRowShape(length, NewDefaultSettings().Code.DataSlots).ChunkBlocks
+		rowOffset, rowBlock = rowOffset+length, rowBlock+shard.GetRowShape(
+			length,
+			NewDefaultSettings().Code.DataSlots,
+		).ChunkBlocks
 	}
 	require.Equal(t, object.Size, rowOffset)
 }
@@ -134,7 +163,10 @@ func TestDeleteMarkerIsNoCompletedUpload(t *testing.T) {
 	f.configureBucket(bucketmeta.Configuration{Versioning: bucketmeta.VersioningEnabled})
 	f.deleteKeys("key")
 	// A delete marker has the zero content ID and no ETag, and an invalid part ETag yields no ETag either.
-	_, err := f.completeUpload(ContentAddress{ObjectAddress: ObjectAddress{f.bucket, "key"}}, PartReference{Number: 1, ETag: "invalid"})
+	_, err := f.completeUpload(
+		ContentAddress{ObjectAddress: ObjectAddress{f.bucket, "key"}},
+		PartReference{Number: 1, ETag: "invalid"},
+	)
 	require.ErrorIs(t, err, ErrNoSuchUpload)
 }
 
@@ -187,8 +219,20 @@ func TestRepeatedCompletionSucceedsAfterOverwrites(t *testing.T) {
 			require.Equal(t, current.Content, response.Object.Content)
 
 			parts := []PartReference{part}
-			require.ErrorIs(t, applyUpdate(f, completeUpload, CompleteUploadRequest{upload, Completion{Parts: parts, Size: new(int64(11))}}), errkind.Invalid)
-			require.ErrorIs(t, applyUpdate(f, completeUpload, CompleteUploadRequest{upload, Completion{Parts: parts, Checksum: Checksum{"CRC32", "AAAAAA=="}}}), ErrBadChecksum)
+			require.ErrorIs(
+				t,
+				applyUpdate(f, completeUpload, CompleteUploadRequest{upload, Completion{Parts: parts, Size: new(int64(11))}}),
+				errkind.Invalid,
+			)
+			require.ErrorIs(
+				t,
+				applyUpdate(
+					f,
+					completeUpload,
+					CompleteUploadRequest{upload, Completion{Parts: parts, Checksum: Checksum{"CRC32", "AAAAAA=="}}},
+				),
+				ErrBadChecksum,
+			)
 			_, err = f.completeUpload(upload, PartReference{Number: 1, ETag: part.ETag, Checksum: Checksum{"CRC32", "AAAAAA=="}})
 			require.ErrorIs(t, err, ErrInvalidPart)
 			_, err = f.completeUpload(upload, PartReference{Number: 7, ETag: part.ETag})

@@ -59,7 +59,11 @@ func ParseVersionID(text string) (VersionID, error) {
 	if id := VersionID(text); id == NullVersion || versionIDPattern.MatchString(text) {
 		return id, nil
 	}
-	return "", errkind.Invalid.Errorf("version ID %q is neither %q nor 16 to 128 letters, digits or characters of ._+/=-", text, NullVersion)
+	return "", errkind.Invalid.Errorf(
+		"version ID %q is neither %q nor 16 to 128 letters, digits or characters of ._+/=-",
+		text,
+		NullVersion,
+	)
 }
 
 // GetVersionID returns NullVersion for the null version.
@@ -127,7 +131,10 @@ func (versions *keyVersions) assignVersionID(version *Object, proposed *VersionI
 	}
 	sequence, hasSequence := proposed.getSequence()
 	if hasSequence != isEnabled {
-		return errkind.Unavailable.Errorf("the versioning state of the bucket changed during the write of key %q", versions.address.Key)
+		return errkind.Unavailable.Errorf(
+			"the versioning state of the bucket changed during the write of key %q",
+			versions.address.Key,
+		)
 	} else if !isEnabled {
 		return nil
 	}
@@ -174,8 +181,11 @@ func (versions *keyVersions) importVersion(version *Object, now time.Time, origi
 	case getVersionStamp(previous) != origin.Previous:
 		return ErrPreconditionFailed.Errorf("the latest version of key %q is not the one that the import expects", key)
 	case !versions.hasHistory() && (origin.VersionID != NullVersion || version.IsDeleteMarker):
-		return bucketmeta.ErrInvalidBucketState.Errorf("version %s of key %q needs a bucket with versioning", origin.VersionID,
-			key)
+		return bucketmeta.ErrInvalidBucketState.Errorf(
+			"version %s of key %q needs a bucket with versioning",
+			origin.VersionID,
+			key,
+		)
 	case existing != nil && origin.VersionID != NullVersion:
 		return ErrPreconditionFailed.Errorf("key %q already has version %s", key, origin.VersionID)
 	case existing != nil:

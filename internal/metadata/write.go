@@ -174,7 +174,13 @@ func commitVersion(transaction *tablet.Transaction, request CommitObjectRequest)
 }
 
 // replaceObject makes object the current version of a key, and sets the fields of object that the commit assigns.
-func replaceObject(transaction *tablet.Transaction, address ObjectAddress, object *Object, condition WriteCondition, inherited InheritedAttributes) error {
+func replaceObject(
+	transaction *tablet.Transaction,
+	address ObjectAddress,
+	object *Object,
+	condition WriteCondition,
+	inherited InheritedAttributes,
+) error {
 	versions, err := loadVersionsForUpdate(transaction, address)
 	if err != nil {
 		return err
@@ -201,7 +207,11 @@ func replaceObject(transaction *tablet.Transaction, address ObjectAddress, objec
 }
 
 // admitWrite checks the attributes and the condition of a write, and returns the attributes that it stores.
-func (versions *keyVersions) admitWrite(requested Attributes, condition WriteCondition, inherited InheritedAttributes) (Attributes, error) {
+func (versions *keyVersions) admitWrite(
+	requested Attributes,
+	condition WriteCondition,
+	inherited InheritedAttributes,
+) (Attributes, error) {
 	err := cmp.Or(checkAttributes(versions.marker.ObjectLock, requested),
 		condition.checkObject(versions.address.Key, versions.listed),
 		versions.marker.checkDefaultEncryption(condition.IfDefaultEncryption))
@@ -210,10 +220,21 @@ func (versions *keyVersions) admitWrite(requested Attributes, condition WriteCon
 	}
 	source, err := versions.findVersion(condition.SourceVersion)
 	if err != nil || source == nil || source.Content != condition.IfContent {
-		return requested, cmp.Or(err, errkind.Unavailable.Errorf("key %q was written or deleted while it was being copied onto itself", versions.address.Key))
+		return requested, cmp.Or(
+			err,
+			errkind.Unavailable.Errorf(
+				"key %q was written or deleted while it was being copied onto itself",
+				versions.address.Key,
+			),
+		)
 	}
-	if limit := condition.IfSourceUnmodifiedSince; !limit.IsZero() && source.ModifiedAt.Truncate(time.Second).After(limit) {
-		return requested, ErrPreconditionFailed.Errorf("key %q was modified after %s", versions.address.Key, limit.UTC().Format(time.RFC3339))
+	if limit := condition.IfSourceUnmodifiedSince; !limit.IsZero() &&
+		source.ModifiedAt.Truncate(time.Second).After(limit) {
+		return requested, ErrPreconditionFailed.Errorf(
+			"key %q was modified after %s",
+			versions.address.Key,
+			limit.UTC().Format(time.RFC3339),
+		)
 	}
 	return inherited.mergeAttributes(requested, source.Attributes), nil
 }

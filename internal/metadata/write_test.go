@@ -39,7 +39,11 @@ func TestSealedVolumeRefusesExtents(t *testing.T) {
 	response, err = f.getObject("key")
 	require.NoError(t, err)
 	require.Len(t, response.Pieces, 2)
-	require.Equal(t, []shard.VolumeID{sealed, f.volume}, []shard.VolumeID{response.Pieces[0].Extent.Volume, response.Pieces[1].Extent.Volume})
+	require.Equal(
+		t,
+		[]shard.VolumeID{sealed, f.volume},
+		[]shard.VolumeID{response.Pieces[0].Extent.Volume, response.Pieces[1].Extent.Volume},
+	)
 }
 
 func TestSealConflictsWithCommitInFlight(t *testing.T) {
@@ -76,7 +80,11 @@ func TestExpiredBodyCannotBeCommittedOrRenewed(t *testing.T) {
 	f.expireUploads(Cutoffs{Lease: time.Now().Add(-time.Hour)})
 	require.False(t, f.collectGarbage(time.Time{}))
 	f.expireUploads(Cutoffs{Lease: getFutureTime()})
-	require.ErrorIs(t, applyUpdate(f, extendBody, BodyRequest{ContentAddress: body.ContentAddress, HasLease: true}), errkind.Unavailable)
+	require.ErrorIs(
+		t,
+		applyUpdate(f, extendBody, BodyRequest{ContentAddress: body.ContentAddress, HasLease: true}),
+		errkind.Unavailable,
+	)
 	require.ErrorIs(t, f.commitBody(body), errkind.Unavailable)
 	f.requireNoLeak()
 }
@@ -121,12 +129,20 @@ func TestUsageFollowsLiveRows(t *testing.T) {
 	f.putObject("empty")
 	require.True(t, f.collectGarbage(time.Time{}))
 	state := f.getVolumeState()
-	require.Equal(t, volumemeta.Usage{LogicalBytes: 37*shard.BlockSize + 1, BlocksByUsedSlots: map[int]int64{12: 3, 2: 1}}, state.Usage)
+	require.Equal(
+		t,
+		volumemeta.Usage{LogicalBytes: 37*shard.BlockSize + 1, BlocksByUsedSlots: map[int]int64{12: 3, 2: 1}},
+		state.Usage,
+	)
 	require.True(t, state.HasFreedRows)
 	require.ErrorIs(t, f.swapVolume(state.VersionedVolume, nil), errkind.Conflict, "a volume with live rows was deleted")
 
 	expected, err := tablet.View(t.Context(), f.leader, func(reader tablet.Reader) ([]shard.Ranges, error) {
-		return volumemeta.ListExpectedRanges(reader, f.volume, []volumemeta.Shard{{Role: erasure.NewDataRole(1)}, {Role: erasure.NewDataRole(2)}})
+		return volumemeta.ListExpectedRanges(
+			reader,
+			f.volume,
+			[]volumemeta.Shard{{Role: erasure.NewDataRole(1)}, {Role: erasure.NewDataRole(2)}},
+		)
 	})
 	require.NoError(t, err)
 	require.Equal(t, []shard.Ranges{{{Start: 0, Count: 3}, {Start: 4, Count: 1}}, {{Start: 0, Count: 3}}}, expected)
@@ -146,8 +162,13 @@ func TestStaleVolumeVersionCannotSwap(t *testing.T) {
 func TestCloneVolumeSharesNoState(t *testing.T) {
 	newVolume := func() volumemeta.Volume {
 		return volumemeta.Volume{
-			Shards: []volumemeta.Shard{{}}, Retiring: []volumemeta.Shard{{}}, RetiringProfile: &erasure.Profile{}, Scrub: &volumemeta.ScrubProgress{},
-			Operation: &volumemeta.Operation{Kept: []uint32{0}, Pending: []volumemeta.Shard{{}}},
+			Shards: []volumemeta.Shard{
+				{},
+			},
+			Retiring:        []volumemeta.Shard{{}},
+			RetiringProfile: &erasure.Profile{},
+			Scrub:           &volumemeta.ScrubProgress{},
+			Operation:       &volumemeta.Operation{Kept: []uint32{0}, Pending: []volumemeta.Shard{{}}},
 		}
 	}
 	original := newVolume()
@@ -176,30 +197,48 @@ const maxContendedRuns = 10
 
 func TestOverwritesOfItsKeyCannotMakeExpiryRunAgain(t *testing.T) {
 	f := newFixture(t)
-	f.configureBucket(bucketmeta.Configuration{Versioning: bucketmeta.VersioningEnabled, Lifecycle: lifecycle.Rules{removeAfterOneDay}})
+	f.configureBucket(
+		bucketmeta.Configuration{Versioning: bucketmeta.VersioningEnabled, Lifecycle: lifecycle.Rules{removeAfterOneDay}},
+	)
 	dueID := f.requireVersion("key", Object{})
 	f.requireVersion("key", Object{})
 	pass := &lifecyclePass{leader: f.leader, bucket: f.bucket, getTime: newFutureClock(3)}
-	_, err := tablet.View(t.Context(), f.leader, func(reader tablet.Reader) (Empty, error) { return Empty{}, pass.loadState(reader) })
+	_, err := tablet.View(
+		t.Context(),
+		f.leader,
+		func(reader tablet.Reader) (Empty, error) { return Empty{}, pass.loadState(reader) },
+	)
 	require.NoError(t, err)
 	pass.cursor.Phase = historyPhase
 	var clients sync.WaitGroup
 	defer clients.Wait()
 	runCount := 0
-	require.NoError(t, expirePage(t.Context(), pass, historyTable, pass.isVersionDue, func(transaction *tablet.Transaction, rows []table.Row[Object]) error {
-		if runCount++; runCount <= maxContendedRuns {
-			// Unless the key is locked, this write commits between the expiry's read and its commit.
-			clients.Go(func() {
-				request := CommitObjectRequest{BodyRequest: BodyRequest{ContentAddress: f.newAddress("key")}}
-				assert.NoError(t, tablet.UpdateLocally(t.Context(), f.leader, request.getLockKey(), func(transaction *tablet.Transaction) error {
-					_, err := commitObject(transaction, request)
-					return err
-				}))
-			})
-			time.Sleep(200 * time.Millisecond)
-		}
-		return pass.expireVersions(transaction, rows)
-	}))
+	require.NoError(
+		t,
+		expirePage(
+			t.Context(),
+			pass,
+			historyTable,
+			pass.isVersionDue,
+			func(transaction *tablet.Transaction, rows []table.Row[Object]) error {
+				if runCount++; runCount <= maxContendedRuns {
+					// Unless the key is locked, this write commits between the expiry's read and its commit.
+					clients.Go(func() {
+						request := CommitObjectRequest{BodyRequest: BodyRequest{ContentAddress: f.newAddress("key")}}
+						assert.NoError(
+							t,
+							tablet.UpdateLocally(t.Context(), f.leader, request.getLockKey(), func(transaction *tablet.Transaction) error {
+								_, err := commitObject(transaction, request)
+								return err
+							}),
+						)
+					})
+					time.Sleep(200 * time.Millisecond)
+				}
+				return pass.expireVersions(transaction, rows)
+			},
+		),
+	)
 	require.Equal(t, 1, runCount)
 	_, err = runView(f, getObject, GetRequest{ObjectAddress: ObjectAddress{f.bucket, "key"}, VersionID: dueID})
 	require.ErrorIs(t, err, ErrNoSuchVersion)
@@ -209,16 +248,25 @@ func TestActiveUploadConflictsWithExpiryOnlyOnce(t *testing.T) {
 	f := newFixture(t)
 	active, abandoned := f.createUpload("active"), f.createUpload("abandoned")
 	checkCount := 0
-	require.NoError(t, table.ExpireRecords(t.Context(), f.leader, uploadTable, func(reader tablet.Reader, _ []byte, upload Upload) (bool, error) {
-		if upload.ID == abandoned.Content {
-			return true, nil
-		}
-		_, err := scanParts(reader, ListPartsRequest{ContentAddress: active, Limit: 100})
-		if checkCount++; checkCount <= maxContendedRuns {
-			f.uploadPart(active, checkCount)
-		}
-		return false, err
-	}, discardUpload))
+	require.NoError(
+		t,
+		table.ExpireRecords(
+			t.Context(),
+			f.leader,
+			uploadTable,
+			func(reader tablet.Reader, _ []byte, upload Upload) (bool, error) {
+				if upload.ID == abandoned.Content {
+					return true, nil
+				}
+				_, err := scanParts(reader, ListPartsRequest{ContentAddress: active, Limit: 100})
+				if checkCount++; checkCount <= maxContendedRuns {
+					f.uploadPart(active, checkCount)
+				}
+				return false, err
+			},
+			discardUpload,
+		),
+	)
 	require.Equal(t, 1, checkCount)
 	_, err := runView(f, getUpload, abandoned)
 	require.ErrorIs(t, err, ErrNoSuchUpload)
@@ -233,21 +281,27 @@ func TestRenewedPinConflictsWithCollectionOnlyOnce(t *testing.T) {
 	pinned, err := f.getObject("pinned")
 	require.NoError(t, err)
 	renewPin := func() {
-		require.NoError(t, applyUpdate(f, updatePin, PinRequest{ContentAddress: ContentAddress{Content: pinned.Object.Content}}))
+		require.NoError(
+			t,
+			applyUpdate(f, updatePin, PinRequest{ContentAddress: ContentAddress{Content: pinned.Object.Content}}),
+		)
 	}
 	renewPin()
 	f.deleteKeys("pinned", "unpinned")
 	runCount, isPinned := 0, map[ContentID]bool{}
-	require.NoError(t, table.ScanPages(t.Context(), f.leader, volumemeta.GarbageTable, func(entries []table.Row[Empty]) (bool, error) {
-		f.requireUpdate(func(transaction *tablet.Transaction) error {
-			_, err := collectEntries(transaction, entries, time.Time{}, isPinned)
-			if runCount++; runCount <= maxContendedRuns {
-				renewPin()
-			}
-			return err
-		})
-		return true, nil
-	}))
+	require.NoError(
+		t,
+		table.ScanPages(t.Context(), f.leader, volumemeta.GarbageTable, func(entries []table.Row[Empty]) (bool, error) {
+			f.requireUpdate(func(transaction *tablet.Transaction) error {
+				_, err := collectEntries(transaction, entries, time.Time{}, isPinned)
+				if runCount++; runCount <= maxContendedRuns {
+					renewPin()
+				}
+				return err
+			})
+			return true, nil
+		}),
+	)
 	require.Equal(t, 2, runCount)
 	f.requireLiveBytes(1)
 }

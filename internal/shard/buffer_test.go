@@ -57,7 +57,14 @@ func TestCopyBlocksMovesPayloadAndTags(t *testing.T) {
 	source, destination := generateDataBuffer(0), make(shard.Buffer, shard.GetBufferSize(5))
 	destination.CopyBlocks(1, source)
 	payloadPadding, tagPadding := make([]byte, shard.BlockSize), make([]byte, shard.TagSize)
-	expected := slices.Concat(payloadPadding, source.GetPayload(), payloadPadding, tagPadding, source[3*shard.BlockSize:], tagPadding)
+	expected := slices.Concat(
+		payloadPadding,
+		source.GetPayload(),
+		payloadPadding,
+		tagPadding,
+		source[3*shard.BlockSize:],
+		tagPadding,
+	)
 	require.Equal(t, expected, destination)
 }
 
@@ -70,7 +77,12 @@ func TestPooledBuffersHaveRequestedSize(t *testing.T) {
 }
 
 func TestLinearDigestVerifiesEveryCombination(t *testing.T) {
-	inputs, parity := []shard.Buffer{generateDataBuffer(0), generateDataBuffer(1)}, shard.AllocateBuffer(testRanges.CountBlocks())
+	inputs, parity := []shard.Buffer{
+		generateDataBuffer(0),
+		generateDataBuffer(1),
+	}, shard.AllocateBuffer(
+		testRanges.CountBlocks(),
+	)
 	for coefficient := range 256 {
 		shard.MultiplyBuffers([][]byte{{byte(coefficient), 0x53}}, inputs, []shard.Buffer{parity})
 		require.NoError(t, parity.VerifyLinearDigests(), "coefficient %d", coefficient)

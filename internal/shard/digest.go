@@ -14,7 +14,9 @@ func computeLinearDigest(block []byte) uint32 {
 	var sum uint64
 	for ; len(block) >= digestLineSize; block = block[digestLineSize:] {
 		line, order := (*[digestLineSize]byte)(block), binary.LittleEndian
-		sum = doubleElements(sum) ^ (order.Uint64(line[0:]) ^ order.Uint64(line[8:]) ^ order.Uint64(line[16:]) ^ order.Uint64(line[24:]) ^
+		sum = doubleElements(
+			sum,
+		) ^ (order.Uint64(line[0:]) ^ order.Uint64(line[8:]) ^ order.Uint64(line[16:]) ^ order.Uint64(line[24:]) ^
 			order.Uint64(line[32:]) ^ order.Uint64(line[40:]) ^ order.Uint64(line[48:]) ^ order.Uint64(line[56:]))
 	}
 	return uint32(sum) ^ uint32(sum>>32)

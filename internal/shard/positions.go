@@ -7,7 +7,8 @@ func IteratePieces(ranges Ranges, maxBlocks int64) iter.Seq[Ranges] {
 	return func(yield func(Ranges) bool) {
 		for len(ranges) > 0 {
 			var piece Ranges
-			if piece, ranges = ranges.SplitAt(maxBlocks); len(piece) > 0 && !yield(piece) {
+			piece, ranges = ranges.SplitAt(maxBlocks)
+			if len(piece) > 0 && !yield(piece) {
 				return
 			}
 		}

@@ -34,6 +34,12 @@ func TestStagedRowUsesTheFewestChunks(t *testing.T) {
 		require.Equal(t, expected, shard.GetStagedRowShape(length, 12, stagingChunkSize), "length %d", length)
 	}
 	for length := int64(1); length < 2<<20; length += 1000 {
-		require.Equal(t, shard.GetRowShape(length, 12), shard.GetStagedRowShape(length, 12, shard.BlockSize), "length %d", length)
+		require.Equal(
+			t,
+			shard.GetRowShape(length, 12),
+			shard.GetStagedRowShape(length, 12, shard.BlockSize),
+			"length %d",
+			length,
+		)
 	}
 }

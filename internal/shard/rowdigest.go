@@ -35,7 +35,8 @@ func (sum *TagSum) AddMultiple(coefficient byte, term TagSum) {
 }
 
 // RowDigest ties the bytes of a row to its extent. It is the TagSum of each data chunk, in slot order, followed by the
-// row's checksum. The sums add to the nodes' checksums of a partial read. The row's checksum replaces those for a whole row.
+// row's checksum. The sums add to the nodes' checksums of a partial read. The row's checksum replaces those for a whole
+// row.
 type RowDigest []byte
 
 // rowChecksumSize equals the size of the checksum that a node stores for a block.
@@ -44,7 +45,8 @@ const rowChecksumSize = 8
 // GetRowDigestSize returns the length in bytes of the digest of a row with usedSlots data chunks.
 func GetRowDigestSize(usedSlots int) int { return usedSlots*TagSumSize + rowChecksumSize }
 
-// computeRowChecksum chains the XXH3-64 hashes of the payloads, padding included. It does not depend on the row's address.
+// computeRowChecksum chains the XXH3-64 hashes of the payloads, padding included. It does not depend on the row's
+// address.
 func computeRowChecksum(payloads [][]byte) (checksum uint64) {
 	for _, payload := range payloads {
 		var input [16]byte

@@ -10,7 +10,8 @@ import (
 	"restripe/internal/base/errkind"
 )
 
-// The encoding of a RowIndex, in little-endian order, is a prefix, a header, one entry per member, and a checksum of all:
+// The encoding of a RowIndex, in little-endian order, is a prefix, a header, one entry per member, and a checksum of
+// all:
 //
 //	prefix    magic (4), volume (8), block (8)
 //	header    format (4), index size (4), chunk blocks (4), used slots (2), is packed (2)
@@ -73,15 +74,23 @@ func PlanMovedRow(members []Member, dataSlots int, chunkSize int64) (RowIndex, e
 	var maxLength int64
 	for _, member := range members {
 		if member.Length < 1 || len(member.Key) > MaxMemberKeySize {
-			return RowIndex{}, errkind.Invalid.Errorf("a member needs a positive length and a key of at most %d bytes, got length %d and a key of %d bytes",
-				MaxMemberKeySize, member.Length, len(member.Key))
+			return RowIndex{}, errkind.Invalid.Errorf(
+				"a member needs a positive length and a key of at most %d bytes, got length %d and a key of %d bytes",
+				MaxMemberKeySize,
+				member.Length,
+				len(member.Key),
+			)
 		}
 		maxLength = max(maxLength, member.Length)
 	}
 	index := RowIndex{IsPacked: maxLength <= chunkSize, Members: slices.Clone(members)}
 	if len(members) == 0 || len(members) > 1 && !index.IsPacked {
-		return RowIndex{}, errkind.Invalid.Errorf("a moved row needs one member, or several of at most %d bytes; got %d members of up to %d bytes",
-			chunkSize, len(members), maxLength)
+		return RowIndex{}, errkind.Invalid.Errorf(
+			"a moved row needs one member, or several of at most %d bytes; got %d members of up to %d bytes",
+			chunkSize,
+			len(members),
+			maxLength,
+		)
 	}
 	rowLength := index.assignOffsets()
 	index.Shape = GetRowShape(rowLength, dataSlots)
@@ -104,7 +113,8 @@ func (index RowIndex) assignOffsets() int64 {
 	return offset
 }
 
-// GetExtents returns the extent of each member of the row at block of volume. It ignores rowDigest if the row is packed.
+// GetExtents returns the extent of each member of the row at block of volume. It ignores rowDigest if the row is
+// packed.
 func (index RowIndex) GetExtents(volume VolumeID, block int64, rowDigest RowDigest) []Extent {
 	extents := make([]Extent, len(index.Members))
 	for position, member := range index.Members {
@@ -166,12 +176,17 @@ func ParseRowIndexHeader(data []byte, volume VolumeID, block int64) (shape RowSh
 	indexSize = int64(order.Uint32(header[4:]))
 	shape = RowShape{ChunkBlocks: int64(order.Uint32(header[8:])), UsedSlots: int(order.Uint16(header[12:]))}
 	if indexSize < rowIndexHeaderSize+memberHeaderSize+rowIndexChecksumSize || indexSize >= shape.GetCapacity() {
-		return RowShape{}, 0, errkind.Corrupt.Errorf("an index of %d bytes is impossible in a row of %d bytes", indexSize, shape.GetCapacity())
+		return RowShape{}, 0, errkind.Corrupt.Errorf(
+			"an index of %d bytes is impossible in a row of %d bytes",
+			indexSize,
+			shape.GetCapacity(),
+		)
 	}
 	return shape, indexSize, nil
 }
 
-// ParseRowIndex takes a prefix of the concatenated data chunks of the row at block of volume. The result does not alias data.
+// ParseRowIndex takes a prefix of the concatenated data chunks of the row at block of volume. The result does not alias
+// data.
 func ParseRowIndex(data []byte, volume VolumeID, block int64) (RowIndex, error) {
 	shape, indexSize, err := ParseRowIndexHeader(data, volume, block)
 	if err != nil {
@@ -201,7 +216,8 @@ func ParseRowIndex(data []byte, volume VolumeID, block int64) (RowIndex, error) 
 		index.Members = append(index.Members, member)
 		entries = entries[member.getEntrySize():]
 	}
-	if isPacked > 1 || !index.IsPacked && len(index.Members) > 1 || newRowShape(index.assignOffsets(), shape.ChunkBlocks) != shape {
+	if isPacked > 1 || !index.IsPacked && len(index.Members) > 1 ||
+		newRowShape(index.assignOffsets(), shape.ChunkBlocks) != shape {
 		return reject("does not agree with its members")
 	}
 	return index, nil

@@ -21,7 +21,11 @@ const (
 )
 
 func planSampleRow(t testing.TB) shard.RowIndex {
-	index, err := shard.PlanMovedRow([]shard.Member{{Key: []byte("a"), Length: 5000, Checksum: 1}, {Key: []byte("bc"), Length: 4000, Checksum: 2}}, 12, 8192)
+	index, err := shard.PlanMovedRow(
+		[]shard.Member{{Key: []byte("a"), Length: 5000, Checksum: 1}, {Key: []byte("bc"), Length: 4000, Checksum: 2}},
+		12,
+		8192,
+	)
 	require.NoError(t, err)
 	return index
 }
@@ -32,7 +36,11 @@ func TestMovedRowHoldsEachSmallMemberInAtMostTwoChunks(t *testing.T) {
 		dataSlots, chunkSize := 1+random.IntN(16), int64(1+random.IntN(256))*shard.BlockSize
 		members := make([]shard.Member, 1+random.IntN(40))
 		for position := range members {
-			members[position] = shard.Member{Key: make([]byte, random.IntN(shard.MaxMemberKeySize+1)), Length: 1 + random.Int64N(chunkSize), Checksum: random.Uint64()}
+			members[position] = shard.Member{
+				Key:      make([]byte, random.IntN(shard.MaxMemberKeySize+1)),
+				Length:   1 + random.Int64N(chunkSize),
+				Checksum: random.Uint64(),
+			}
 		}
 		index, err := shard.PlanMovedRow(members, dataSlots, chunkSize)
 		require.NoError(t, err)
@@ -70,13 +78,21 @@ func TestLargeMemberHasItsOwnRow(t *testing.T) {
 func TestMemberChecksumIgnoresTheDivisionIntoParts(t *testing.T) {
 	data := bytes.Repeat([]byte("0123456"), 1000)
 	for _, length := range []int{2, 200, 1025, len(data)} {
-		require.Equal(t, shard.ComputeMemberChecksum(data[:length]), shard.ComputeMemberChecksum(data[:length/3], data[length/3:length]))
+		require.Equal(
+			t,
+			shard.ComputeMemberChecksum(data[:length]),
+			shard.ComputeMemberChecksum(data[:length/3], data[length/3:length]),
+		)
 	}
 }
 
 // A change of this encoding needs a new format number.
 func TestRowIndexOfFormatOneIsStable(t *testing.T) {
-	require.Equal(t, "52534d5607000000000000000c00000000000000010000004900000002000000020001008813000001000000000000000161a00f00000200000000000000026263e483e07a70d04047", hex.EncodeToString(planSampleRow(t).Encode(indexVolume, indexBlock)))
+	require.Equal(
+		t,
+		"52534d5607000000000000000c00000000000000010000004900000002000000020001008813000001000000000000000161a00f00000200000000000000026263e483e07a70d04047",
+		hex.EncodeToString(planSampleRow(t).Encode(indexVolume, indexBlock)),
+	)
 }
 
 func TestDamagedOrMisplacedRowIndexIsRefused(t *testing.T) {

@@ -44,7 +44,10 @@ func VerifyProducts(matrix [][]byte, inputs, products []Buffer, ranges Ranges) e
 	defer owner.ReleaseBuffers()
 	expected := owner.MultiplyBuffers(matrix, signBuffers(inputs))
 	if !slices.EqualFunc(expected, signBuffers(products), slices.Equal) {
-		return errkind.Unavailable.Errorf("computed blocks from block %d on do not match the signatures of their inputs", ranges[0].Start)
+		return errkind.Unavailable.Errorf(
+			"computed blocks from block %d on do not match the signatures of their inputs",
+			ranges[0].Start,
+		)
 	}
 	return nil
 }

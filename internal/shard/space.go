@@ -6,7 +6,8 @@ import (
 	"restripe/internal/base/errkind"
 )
 
-// ErrAwaitsRetirement postpones a lease of ReplacementUse until other conversions have deleted their old parity on the node.
+// ErrAwaitsRetirement postpones a lease of ReplacementUse until other conversions have deleted their old parity on the
+// node.
 const ErrAwaitsRetirement errkind.Kind = "awaits retirement"
 
 // SpaceUse says how much of a node's unused space a writer may take.

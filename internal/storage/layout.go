@@ -19,7 +19,8 @@ type BuildLayout struct {
 	Reencode         bool
 	// WaitsForSources forbids decoding around a source that does not answer, which would move more bytes.
 	WaitsForSources bool
-	// SkipsUndecodableBlocks continues after a block that lacks too many sources, if each of those is corrupt or has IsDown.
+	// SkipsUndecodableBlocks continues after a block that lacks too many sources, if each of those is corrupt or has
+	// IsDown.
 	SkipsUndecodableBlocks bool `cbor:",omitempty"`
 	// FillsHoles means that the targets are committed shards.
 	FillsHoles bool `cbor:",omitempty"`
@@ -36,8 +37,8 @@ func (layout BuildLayout) ComputeDigest() uint64 {
 	return xxh3.Hash(codec.Encode(locations))
 }
 
-// A node is a builder although it needs a further transfer for up to 1/excessRowDivisor of the blocks, as a source does for
-// the short rows that have no chunk on it. That adds less than 1% to a split.
+// A node is a builder although it needs a further transfer for up to 1/excessRowDivisor of the blocks, as a source does
+// for the short rows that have no chunk on it. That adds less than 1% to a split.
 const excessRowDivisor = 16
 
 // A repair may send 1/extraRepairCostDivisor more than the minimum in order to use more builders.
@@ -49,7 +50,12 @@ func IsUp(source Location) bool { return !source.IsDown }
 // NewPlanRequest returns the request for rows of usedSlots, without its Sources.
 func (layout BuildLayout) NewPlanRequest(usedSlots int, computeNode topology.NodeID) erasure.Request {
 	return erasure.Request{
-		Targets: newPlanShards(layout.Targets), UsedSlots: usedSlots, ComputeNode: uint64(computeNode), Reencode: layout.Reencode,
+		Targets: newPlanShards(
+			layout.Targets,
+		),
+		UsedSlots:   usedSlots,
+		ComputeNode: uint64(computeNode),
+		Reencode:    layout.Reencode,
 	}
 }
 
@@ -79,12 +85,15 @@ func (layout BuildLayout) HasTargetOn(node topology.NodeID) bool {
 
 // SelectTargets returns the layout with only the targets on node.
 func (layout BuildLayout) SelectTargets(node topology.NodeID) BuildLayout {
-	layout.Targets = slices.DeleteFunc(slices.Clone(layout.Targets), func(target Location) bool { return target.Peer.ID != node })
+	layout.Targets = slices.DeleteFunc(
+		slices.Clone(layout.Targets),
+		func(target Location) bool { return target.Peer.ID != node },
+	)
 	return layout
 }
 
-// ListBuilders returns the nodes that compute rows at the minimum cost, or in a repair near it, in ascending order. The layout must
-// have a target, and then has a builder.
+// ListBuilders returns the nodes that compute rows at the minimum cost, or in a repair near it, in ascending order. The
+// layout must have a target, and then has a builder.
 func (layout BuildLayout) ListBuilders(rows shard.RowSet) ([]topology.NodeID, error) {
 	// cheapBlocks holds the number of blocks for which each node is among the cheapest.
 	cheapBlocks := map[topology.NodeID]int64{}
@@ -112,7 +121,8 @@ func (layout BuildLayout) ListBuilders(rows shard.RowSet) ([]topology.NodeID, er
 // built two shards alone would receive all inputs through its own cap, and take a dozen times as long.
 func (layout BuildLayout) listComputeNodes(plan *erasure.Plan) (nodes []topology.NodeID) {
 	extraTransferCount := len(plan.Inputs) + len(plan.Matrix) - 1 - plan.Cost.Network
-	areSourcesCheap := extraTransferCount == 0 || !layout.WaitsForSources && extraTransferCount*extraRepairCostDivisor <= plan.Cost.Network
+	areSourcesCheap := extraTransferCount == 0 ||
+		!layout.WaitsForSources && extraTransferCount*extraRepairCostDivisor <= plan.Cost.Network
 	for _, node := range plan.ComputeNodes {
 		nodes = append(nodes, topology.NodeID(node))
 	}

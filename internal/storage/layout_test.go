@@ -15,7 +15,9 @@ func TestOnlyARepairPaysATransferForMoreBuilders(t *testing.T) {
 	locateRole := func(role erasure.Role, node int) Location {
 		return Location{Shard: shard.ID{Role: role}, Peer: topology.Peer{ID: topology.NodeID(node)}}
 	}
-	layout := BuildLayout{Targets: []Location{locateRole(erasure.NewParityRole(0, 0, 12), 13), locateRole(erasure.NewParityRole(0, 6, 12), 13)}}
+	layout := BuildLayout{
+		Targets: []Location{locateRole(erasure.NewParityRole(0, 0, 12), 13), locateRole(erasure.NewParityRole(0, 6, 12), 13)},
+	}
 	for slot := range 12 {
 		layout.Sources = append(layout.Sources, locateRole(erasure.NewDataRole(slot), slot+1))
 	}

@@ -18,8 +18,9 @@ type Lineage struct {
 	RestoreEpoch uint32 `cbor:"1,keyasint,omitempty"`
 	// Tokens are in commit order.
 	Tokens []uint64 `cbor:"2,keyasint,omitempty"`
-	// MovedBytes is what the tablet's committed moves and replacements of data shards have copied. For the root, it is the sum
-	// that it has accepted of all tablets. It never falls within a restore epoch, unless committed records are lost.
+	// MovedBytes is what the tablet's committed moves and replacements of data shards have copied. For the root, it is
+	// the sum that it has accepted of all tablets. It never falls within a restore epoch, unless committed records are
+	// lost.
 	MovedBytes int64 `cbor:"3,keyasint,omitempty"`
 	// IssuerID is a random ID of the process that has read the root's lineage. It is never stored.
 	IssuerID uint64 `cbor:"4,keyasint,omitempty"`
@@ -44,17 +45,21 @@ func (lineage Lineage) Extends(known Lineage) bool {
 	return len(known.Tokens) == 0 || slices.Contains(lineage.Tokens, known.Tokens[len(known.Tokens)-1])
 }
 
-// AdvanceHead returns the head that a witness stores for lineage, which extends known. A late call does not lower MovedBytes.
+// AdvanceHead returns the head that a witness stores for lineage, which extends known. A late call does not lower
+// MovedBytes.
 func (lineage Lineage) AdvanceHead(known Lineage) (head Lineage, hasChanged bool) {
-	if head = lineage.GetHead(); head.RestoreEpoch == known.RestoreEpoch {
+	head = lineage.GetHead()
+	if head.RestoreEpoch == known.RestoreEpoch {
 		head.MovedBytes = max(head.MovedBytes, known.MovedBytes)
 	}
 	return head, !head.HasSameHead(known) || head.MovedBytes != known.MovedBytes
 }
 
-// HasLostMoves reports whether lineage, which was read after a witness had stored witnessed, lacks moves of its own history.
+// HasLostMoves reports whether lineage, which was read after a witness had stored witnessed, lacks moves of its own
+// history.
 func (lineage Lineage) HasLostMoves(witnessed Lineage) bool {
-	return lineage.RestoreEpoch == witnessed.RestoreEpoch && lineage.Extends(witnessed) && lineage.MovedBytes < witnessed.MovedBytes
+	return lineage.RestoreEpoch == witnessed.RestoreEpoch && lineage.Extends(witnessed) &&
+		lineage.MovedBytes < witnessed.MovedBytes
 }
 
 type rootLineageKey struct{}

@@ -15,9 +15,14 @@ type NodeWrite struct {
 	Token      AccessToken
 }
 
-// EncodeRow sets the tags of chunks, which are the used data slots of a row at ranges of targets. It returns each node's
-// share of the row, and the parity buffers that the caller releases. The targets must include every used data slot.
-func EncodeRow(targets []Location, ranges shard.Ranges, chunks []shard.Buffer) (writes map[topology.Peer]NodeWrite, parity []shard.Buffer) {
+// EncodeRow sets the tags of chunks, which are the used data slots of a row at ranges of targets. It returns each
+// node's share of the row, and the parity buffers that the caller releases. The targets must include every used data
+// slot.
+func EncodeRow(
+	targets []Location,
+	ranges shard.Ranges,
+	chunks []shard.Buffer,
+) (writes map[topology.Peer]NodeWrite, parity []shard.Buffer) {
 	writes = map[topology.Peer]NodeWrite{}
 	var parityRoles []erasure.Role
 	for _, target := range targets {

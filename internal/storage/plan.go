@@ -28,7 +28,9 @@ func (plan *SourcePlan) NewShardTerms(terms []erasure.Term) []ShardTerm {
 
 // NewSourcePlan plans with the sources for which isUsable holds.
 func NewSourcePlan(request erasure.Request, sources []Location, isUsable func(Location) bool) (SourcePlan, error) {
-	plan := SourcePlan{Sources: slices.DeleteFunc(slices.Clone(sources), func(source Location) bool { return !isUsable(source) })}
+	plan := SourcePlan{
+		Sources: slices.DeleteFunc(slices.Clone(sources), func(source Location) bool { return !isUsable(source) }),
+	}
 	request.Sources = newPlanShards(plan.Sources)
 	var err error
 	if request.ComputeNode == ReaderNode {

@@ -115,8 +115,13 @@ func (request WriteRequest) Validate() error {
 	columnCount := len(request.Outputs[0].Coefficients)
 	for _, output := range request.Outputs {
 		if len(output.Coefficients) != columnCount || columnCount+len(output.LocalTerms) == 0 {
-			return errkind.Invalid.Errorf("output %s has %d coefficients and %d local terms, expected %d coefficients and at least one term",
-				output.Shard, len(output.Coefficients), len(output.LocalTerms), columnCount)
+			return errkind.Invalid.Errorf(
+				"output %s has %d coefficients and %d local terms, expected %d coefficients and at least one term",
+				output.Shard,
+				len(output.Coefficients),
+				len(output.LocalTerms),
+				columnCount,
+			)
 		}
 	}
 	return nil

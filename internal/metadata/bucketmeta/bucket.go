@@ -52,8 +52,8 @@ const (
 	GetBucket tablet.Method[string, Bucket] = "metadata.GetBucket"
 	// ListBuckets returns the Name and CreatedAt of the buckets of one owner.
 	ListBuckets tablet.Method[string, []Bucket] = "metadata.ListBuckets"
-	// CreateBucket publishes a bucket whose markers already exist, and assigns CreatedAt. It fails with errkind.Conflict if the
-	// creation epoch has advanced, because the markers may then have been collected.
+	// CreateBucket publishes a bucket whose markers already exist, and assigns CreatedAt. It fails with
+	// errkind.Conflict if the creation epoch has advanced, because the markers may then have been collected.
 	CreateBucket    tablet.Method[Bucket, struct{}]        = "metadata.CreateBucket"
 	AdvanceDeletion tablet.Method[DeletionRequest, Bucket] = "metadata.AdvanceDeletion"
 )

@@ -29,7 +29,10 @@ func storeUnindexedBuckets(f *fixture, owner string, bucketCount int) []Bucket {
 func TestBucketListReadsOnlyRecordsOfOwner(t *testing.T) {
 	f := newFixture(t)
 	// One owner's name is a prefix of the other's.
-	expected := map[string][]Bucket{"a": storeUnindexedBuckets(f, "a", 2), "ab": storeUnindexedBuckets(f, "ab", 2*table.PageSize)}
+	expected := map[string][]Bucket{
+		"a":  storeUnindexedBuckets(f, "a", 2),
+		"ab": storeUnindexedBuckets(f, "ab", 2*table.PageSize),
+	}
 	for owner := range expected {
 		buckets, err := serveIndexedView(listBuckets)(t.Context(), f.leader, tablet.RequestID{}, owner)
 		require.NoError(t, err)
@@ -79,7 +82,12 @@ func TestDeletionBeforeFirstCountKeepsCountExact(t *testing.T) {
 // The lifecycle rules of 64 buckets can exceed the size limit of a response.
 func TestBucketListOmitsConfigurations(t *testing.T) {
 	f := newFixture(t)
-	require.NoError(t, f.createBucket(Bucket{Name: "name", Owner: "customer", Configuration: Configuration{Lifecycle: lifecycle.Rules{{ID: "rule"}}}}))
+	require.NoError(
+		t,
+		f.createBucket(
+			Bucket{Name: "name", Owner: "customer", Configuration: Configuration{Lifecycle: lifecycle.Rules{{ID: "rule"}}}},
+		),
+	)
 	buckets, err := runView(f, listBuckets, "customer")
 	require.NoError(t, err)
 	require.Len(t, buckets, 1)

@@ -99,7 +99,10 @@ func (change ConfigurationChange) ApplyChange(configuration Configuration) (Conf
 		configuration.Encryption = change.Values.Encryption
 	}
 	if configuration.ObjectLock.IsEnabled && configuration.Versioning != VersioningEnabled {
-		return configuration, ErrInvalidBucketState.Errorf("the versioning state of a bucket with Object Lock must be %s", VersioningEnabled)
+		return configuration, ErrInvalidBucketState.Errorf(
+			"the versioning state of a bucket with Object Lock must be %s",
+			VersioningEnabled,
+		)
 	}
 	return configuration, nil
 }

@@ -52,7 +52,12 @@ func incrementBucketCount(transaction *tablet.Transaction, owner string) error {
 		return err
 	}
 	if bucketCount >= maxBucketCount {
-		return ErrTooManyBuckets.Errorf("customer %q has %d buckets, and the maximum is %d", owner, bucketCount, maxBucketCount)
+		return ErrTooManyBuckets.Errorf(
+			"customer %q has %d buckets, and the maximum is %d",
+			owner,
+			bucketCount,
+			maxBucketCount,
+		)
 	}
 	bucketCountTable.Put(transaction, []byte(owner), bucketCount+1)
 	return nil
@@ -68,7 +73,12 @@ func decrementBucketCount(transaction *tablet.Transaction, owner string) error {
 }
 
 // ServeCreateBucket serializes the creations of one owner, which conflict on that owner's bucket count.
-func ServeCreateBucket(ctx context.Context, leader *tablet.Leader, id tablet.RequestID, bucket Bucket) (struct{}, error) {
+func ServeCreateBucket(
+	ctx context.Context,
+	leader *tablet.Leader,
+	id tablet.RequestID,
+	bucket Bucket,
+) (struct{}, error) {
 	return runWithBucketIndexes(ctx, leader, func() (struct{}, error) {
 		return tablet.Update(ctx, leader, id, "owner "+bucket.Owner, func(transaction *tablet.Transaction) (struct{}, error) {
 			return withSpaceCheck(createBucket)(transaction, bucket)

@@ -38,7 +38,12 @@ func TestKeySetAndDirectoryEqualModel(t *testing.T) {
 			owners[key] = slices.Repeat(directory.Ranges[0].Tablets, modelSlotCount/len(directory.Ranges[0].Tablets))
 		}
 		for range 100 {
-			region, owner := keyspace.Region{Keys: metadatatest.DrawRange(random, keyspace.KeyRange{}), Slots: drawSlots(random)}, tablet.ID(1+random.IntN(2))
+			region, owner := keyspace.Region{
+				Keys:  metadatatest.DrawRange(random, keyspace.KeyRange{}),
+				Slots: drawSlots(random),
+			}, tablet.ID(
+				1+random.IntN(2),
+			)
 			directory.AssignRegion(region, owner)
 			set = set.SetMembership(region, owner == 1)
 			for key, ids := range owners {
@@ -108,7 +113,10 @@ func TestDirectoryRefusesTransfers(t *testing.T) {
 			{Tablets: []tablet.ID{1}}, {Start: "c", Tablets: []tablet.ID{2}}, {Start: "e", Tablets: []tablet.ID{1, 2}},
 			{Start: "x", Tablets: []tablet.ID{4}},
 		}}
-		require.NoError(t, directory.beginTransfer(TransferRequest{Keys: keyspace.KeyRange{Start: "x", End: "y"}, Destination: 5}))
+		require.NoError(
+			t,
+			directory.beginTransfer(TransferRequest{Keys: keyspace.KeyRange{Start: "x", End: "y"}, Destination: 5}),
+		)
 		require.ErrorIs(t, directory.beginTransfer(test.request), test.expected, name)
 	}
 }

@@ -91,7 +91,8 @@ func serveIndexedView[Request, Response any](
 	}
 }
 
-// ListPendingChanges returns the buckets that have IsChanging set, by name, each with a version that identifies the change.
+// ListPendingChanges returns the buckets that have IsChanging set, by name, each with a version that identifies the
+// change.
 func ListPendingChanges(ctx context.Context, root *tablet.Leader) (map[string]uint64, error) {
 	return runWithBucketIndexes(ctx, root, func() (map[string]uint64, error) {
 		return tablet.ViewUnconfirmed(root, listPendingChanges)

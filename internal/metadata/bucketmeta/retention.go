@@ -30,7 +30,11 @@ func (retention Retention) CheckReplacement(next Retention, now time.Time, bypas
 	if isExtended || !retention.RetainUntil.After(now) || retention.Mode == Governance && bypassesGovernance {
 		return nil
 	}
-	return ErrLocked.Errorf("the version is protected by Object Lock in %s mode until %s", retention.Mode, retention.RetainUntil.UTC().Format(time.RFC3339))
+	return ErrLocked.Errorf(
+		"the version is protected by Object Lock in %s mode until %s",
+		retention.Mode,
+		retention.RetainUntil.UTC().Format(time.RFC3339),
+	)
 }
 
 // GetDefaultRetention returns the retention of a new version that specifies none.
@@ -38,7 +42,10 @@ func (lock ObjectLock) GetDefaultRetention(createdAt time.Time) Retention {
 	if lock.DefaultMode == "" {
 		return Retention{}
 	}
-	return Retention{Mode: lock.DefaultMode, RetainUntil: createdAt.UTC().Truncate(time.Millisecond).AddDate(lock.DefaultYears, 0, lock.DefaultDays)}
+	return Retention{
+		Mode:        lock.DefaultMode,
+		RetainUntil: createdAt.UTC().Truncate(time.Millisecond).AddDate(lock.DefaultYears, 0, lock.DefaultDays),
+	}
 }
 
 // RequireEnabled fails unless the bucket has Object Lock.

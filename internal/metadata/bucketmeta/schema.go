@@ -21,7 +21,8 @@ const (
 	bucketNameTable table.Table[string] = 0xa0 // bucket
 	// ownerTable has the creation time of each bucket.
 	ownerTable table.Table[time.Time] = 'O' // length of the owner, owner, name
-	// bucketCountTable has the number of an owner's records in ownerTable. An owner has none until its next creation of a bucket.
+	// bucketCountTable has the number of an owner's records in ownerTable. An owner has none until its next creation of
+	// a bucket.
 	bucketCountTable table.Table[int] = 'G' // owner
 	// pendingChangeTable lists the buckets that have IsChanging set.
 	pendingChangeTable table.Table[struct{}] = 'U' // name
@@ -53,16 +54,22 @@ func RegisterHandlers(host *tablet.Host) {
 
 // handleUpdate serves method with a transaction that applies once.
 func handleUpdate[Request interface{ getLockKey() string }, Response any](
-	host *tablet.Host, method tablet.Method[Request, Response], update func(*tablet.Transaction, Request) (Response, error),
+	host *tablet.Host,
+	method tablet.Method[Request, Response],
+	update func(*tablet.Transaction, Request) (Response, error),
 ) {
-	method.Handle(host, func(ctx context.Context, leader *tablet.Leader, id tablet.RequestID, request Request) (Response, error) {
-		return tablet.Update(ctx, leader, id, request.getLockKey(), func(transaction *tablet.Transaction) (Response, error) {
-			return update(transaction, request)
-		})
-	})
+	method.Handle(
+		host,
+		func(ctx context.Context, leader *tablet.Leader, id tablet.RequestID, request Request) (Response, error) {
+			return tablet.Update(ctx, leader, id, request.getLockKey(), func(transaction *tablet.Transaction) (Response, error) {
+				return update(transaction, request)
+			})
+		},
+	)
 }
 
-// withSpaceCheck makes update fail if it enlarges a tablet that is low on space. The steps that free space lack this check.
+// withSpaceCheck makes update fail if it enlarges a tablet that is low on space. The steps that free space lack this
+// check.
 func withSpaceCheck[Request, Response any](
 	update func(*tablet.Transaction, Request) (Response, error),
 ) func(*tablet.Transaction, Request) (Response, error) {

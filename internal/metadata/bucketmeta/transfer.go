@@ -119,8 +119,13 @@ func ApplyTransferRequest(transaction *tablet.Transaction, request TransferReque
 
 func (directory *Directory) beginTransfer(request TransferRequest) error {
 	transfer := Transfer{
-		Number: directory.LastNumber + 1, Region: keyspace.Region{Keys: request.Keys, Slots: keyspace.NewSlotSet([]byte(cmp.Or(request.Slots, keyspace.AllSlots)))},
-		Destination: request.Destination, Reason: request.Reason,
+		Number: directory.LastNumber + 1,
+		Region: keyspace.Region{
+			Keys:  request.Keys,
+			Slots: keyspace.NewSlotSet([]byte(cmp.Or(request.Slots, keyspace.AllSlots))),
+		},
+		Destination: request.Destination,
+		Reason:      request.Reason,
 	}
 	region, isConversion := transfer.Region, transfer.Reason == Conversion
 	isValid := region.Slots == keyspace.AllSlots || !isConversion && keyspace.MaxSlotCount%region.Slots.GetPeriod() == 0

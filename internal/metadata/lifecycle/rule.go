@@ -92,7 +92,8 @@ func (filter *Filter) matchSubject(subject Subject) bool {
 	}
 	return (filter.Prefix == nil || strings.HasPrefix(subject.Key, *filter.Prefix)) && !slices.ContainsFunc(filter.Tags, lacksTag) &&
 		(filter.ObjectSizeGreaterThan == nil || subject.Size > *filter.ObjectSizeGreaterThan) &&
-		(filter.ObjectSizeLessThan == nil || subject.Size < *filter.ObjectSizeLessThan) && filter.And.matchSubject(subject)
+		(filter.ObjectSizeLessThan == nil || subject.Size < *filter.ObjectSizeLessThan) &&
+		filter.And.matchSubject(subject)
 }
 
 func (rule Rule) getFilter() *Filter {
@@ -156,7 +157,8 @@ func (rules Rules) GetMarkerExpiry(key string, createdAt time.Time) Expiry {
 func (rules Rules) GetNoncurrentExpiry(subject Subject, noncurrentAt time.Time, newerCount int) Expiry {
 	return rules.findEarliest(subject, func(rule Rule) time.Time {
 		expiration := rule.NoncurrentVersionExpiration
-		if expiration == nil || expiration.NewerNoncurrentVersions != nil && newerCount < *expiration.NewerNoncurrentVersions {
+		if expiration == nil ||
+			expiration.NewerNoncurrentVersions != nil && newerCount < *expiration.NewerNoncurrentVersions {
 			return time.Time{}
 		}
 		return addDays(noncurrentAt, expiration.NoncurrentDays)

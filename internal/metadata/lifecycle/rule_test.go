@@ -29,7 +29,12 @@ func TestEarliestEnabledRuleExpiresAtMidnight(t *testing.T) {
 
 func TestFilterNeedsEveryCondition(t *testing.T) {
 	rules := Rules{{Status: Enabled, Expiration: &Expiration{Days: new(1)}, Filter: &Filter{And: &Filter{
-		Prefix: new("a"), Tags: []Tag{{"empty", ""}, {"class", "old"}}, ObjectSizeGreaterThan: new(int64(10)), ObjectSizeLessThan: new(int64(12)),
+		Prefix: new(
+			"a",
+		),
+		Tags:                  []Tag{{"empty", ""}, {"class", "old"}},
+		ObjectSizeGreaterThan: new(int64(10)),
+		ObjectSizeLessThan:    new(int64(12)),
 	}}}}
 	tags := map[string]string{"empty": "", "class": "old", "other": "1"}
 	require.NotZero(t, rules.GetCurrentExpiry(Subject{"ab", 11, tags}, createdAt))

@@ -39,7 +39,12 @@ func (rules Rules) Validate() error {
 			return ErrInvalidValue.Errorf("two rules have ID %q", rule.ID)
 		}
 		isUsed[rule.ID] = true
-		if err := cmp.Or(rule.validateElements(), rule.getFilter().validateFilter(), rule.validateActions(), rule.validateCombination()); err != nil {
+		if err := cmp.Or(
+			rule.validateElements(),
+			rule.getFilter().validateFilter(),
+			rule.validateActions(),
+			rule.validateCombination(),
+		); err != nil {
 			return fmt.Errorf("rule %q: %w", rule.ID, err)
 		}
 	}
@@ -71,7 +76,14 @@ func (rule Rule) validateElements() error {
 func (filter *Filter) getConditions() *Filter { return cmp.Or(filter.And, filter) }
 
 func (filter *Filter) countElements() int {
-	return len(filter.Tags) + countTrue(filter.Prefix != nil, filter.ObjectSizeGreaterThan != nil, filter.ObjectSizeLessThan != nil, filter.And != nil)
+	return len(
+		filter.Tags,
+	) + countTrue(
+		filter.Prefix != nil,
+		filter.ObjectSizeGreaterThan != nil,
+		filter.ObjectSizeLessThan != nil,
+		filter.And != nil,
+	)
 }
 
 func (filter *Filter) validateFilter() error {
@@ -83,7 +95,11 @@ func (filter *Filter) validateFilter() error {
 	case filter.And != nil && filter.And.countElements() == 0:
 		return ErrMalformed.Errorf("the And element has no condition; an empty Filter selects all objects")
 	case conditions.Prefix != nil && len(*conditions.Prefix) > maxPrefixSize:
-		return ErrInvalidValue.Errorf("the Prefix has %d bytes, above the maximum of %d", len(*conditions.Prefix), maxPrefixSize)
+		return ErrInvalidValue.Errorf(
+			"the Prefix has %d bytes, above the maximum of %d",
+			len(*conditions.Prefix),
+			maxPrefixSize,
+		)
 	case len(conditions.Tags) > maxFilterTags:
 		return ErrInvalidValue.Errorf("the Filter has %d tags, above the maximum of %d", len(conditions.Tags), maxFilterTags)
 	case minimum != nil && *minimum < 0 || maximum != nil && *maximum < 1:
@@ -133,9 +149,12 @@ func (rule Rule) validateActions() (err error) {
 
 func (rule Rule) validateCombination() error {
 	conditions := rule.getFilter().getConditions()
-	isKeyFilter := len(conditions.Tags) == 0 && conditions.ObjectSizeGreaterThan == nil && conditions.ObjectSizeLessThan == nil
+	isKeyFilter := len(conditions.Tags) == 0 && conditions.ObjectSizeGreaterThan == nil &&
+		conditions.ObjectSizeLessThan == nil
 	if !isKeyFilter && (rule.AbortIncompleteMultipartUpload != nil || rule.Expiration.removesMarkers()) {
-		return errkind.Invalid.Errorf("AbortIncompleteMultipartUpload and ExpiredObjectDeleteMarker cannot have a tag or size filter")
+		return errkind.Invalid.Errorf(
+			"AbortIncompleteMultipartUpload and ExpiredObjectDeleteMarker cannot have a tag or size filter",
+		)
 	}
 	return nil
 }

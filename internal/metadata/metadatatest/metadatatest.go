@@ -54,7 +54,10 @@ func (reader CountingReader) Get(key []byte) ([]byte, uint64, error) {
 	return reader.Reader.Get(key)
 }
 
-func (reader CountingReader) Scan(start, end []byte, visit func(key, value []byte, version uint64) (bool, error)) error {
+func (reader CountingReader) Scan(
+	start, end []byte,
+	visit func(key, value []byte, version uint64) (bool, error),
+) error {
 	return reader.Reader.Scan(start, end, func(key, value []byte, version uint64) (bool, error) {
 		reader.ReadCounts[key[0]]++
 		return visit(key, value, version)

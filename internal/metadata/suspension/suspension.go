@@ -97,8 +97,14 @@ func RegisterHandlers(host *tablet.Host) {
 	Update.Handle(host, func(
 		ctx context.Context, leader *tablet.Leader, id tablet.RequestID, request Request,
 	) (struct{}, error) {
-		return tablet.Update(ctx, leader, id, string(request.Backup[:]), func(transaction *tablet.Transaction) (struct{}, error) {
-			return ApplyRequest(transaction, request)
-		})
+		return tablet.Update(
+			ctx,
+			leader,
+			id,
+			string(request.Backup[:]),
+			func(transaction *tablet.Transaction) (struct{}, error) {
+				return ApplyRequest(transaction, request)
+			},
+		)
 	})
 }

@@ -41,7 +41,13 @@ func NewRowRecord(volume *Volume, extent shard.Extent) RowRecord {
 }
 
 // RegisterExtent stores extent at key, makes the row that a gateway has written live, and its extent a member.
-func RegisterExtent(transaction *tablet.Transaction, key []byte, extent shard.Extent, bucket bucketmeta.BucketID, volumeCreatedAt time.Time) error {
+func RegisterExtent(
+	transaction *tablet.Transaction,
+	key []byte,
+	extent shard.Extent,
+	bucket bucketmeta.BucketID,
+	volumeCreatedAt time.Time,
+) error {
 	if extent.IsMoved() {
 		return errkind.Invalid.Errorf("the extent of a body must start its row, got offset %d", extent.Offset)
 	}
@@ -51,7 +57,10 @@ func RegisterExtent(transaction *tablet.Transaction, key []byte, extent shard.Ex
 	}
 	ExtentTable.Put(transaction, key, extent)
 	putMember(transaction, extent, MemberRecord{
-		ExtentKey: key, Bucket: bucket, RegisteredSeconds: transaction.GetTime().Unix(), IsUnpacked: volume.Kind == StagingVolume,
+		ExtentKey:         key,
+		Bucket:            bucket,
+		RegisteredSeconds: transaction.GetTime().Unix(),
+		IsUnpacked:        volume.Kind == StagingVolume,
 	})
 	putLiveRow(transaction, extent, row)
 	AddCounter(transaction, extent.Volume, LogicalBytesIndex, extent.Length)
@@ -59,12 +68,24 @@ func RegisterExtent(transaction *tablet.Transaction, key []byte, extent shard.Ex
 }
 
 // requireRegistrableRow checks that the volume of the extent's row is still open, and that its blocks are unused.
-func requireRegistrableRow(transaction *tablet.Transaction, extent shard.Extent, volumeCreatedAt time.Time) (volume Volume, row RowRecord, err error) {
+func requireRegistrableRow(
+	transaction *tablet.Transaction,
+	extent shard.Extent,
+	volumeCreatedAt time.Time,
+) (volume Volume, row RowRecord, err error) {
 	if extent.Length < 1 || extent.Block < 0 {
-		return volume, row, errkind.Invalid.Errorf("an extent needs a positive length and a non-negative block, got length %d at block %d", extent.Length, extent.Block)
+		return volume, row, errkind.Invalid.Errorf(
+			"an extent needs a positive length and a non-negative block, got length %d at block %d",
+			extent.Length,
+			extent.Block,
+		)
 	}
 	if extent.IsMoved() != extent.Volume.IsPacked() {
-		return volume, row, errkind.Invalid.Errorf("packed volumes take all moved rows and no others, got an extent at offset %d of a row of volume %s", extent.Offset, extent.Volume)
+		return volume, row, errkind.Invalid.Errorf(
+			"packed volumes take all moved rows and no others, got an extent at offset %d of a row of volume %s",
+			extent.Offset,
+			extent.Volume,
+		)
 	}
 	volume, exists, err := VolumeTable.Get(transaction, NewVolumeKey(extent.Volume))
 	if err != nil {
@@ -74,7 +95,12 @@ func requireRegistrableRow(transaction *tablet.Transaction, extent shard.Extent,
 		return volume, row, shard.ErrSealed.Errorf("volume %s is sealed", extent.Volume)
 	}
 	row = NewRowRecord(&volume, extent)
-	return volume, row, requireUnusedBlocks(transaction, &volume, volumeCreatedAt, shard.Range{Start: extent.Block, Count: row.ChunkBlocks})
+	return volume, row, requireUnusedBlocks(
+		transaction,
+		&volume,
+		volumeCreatedAt,
+		shard.Range{Start: extent.Block, Count: row.ChunkBlocks},
+	)
 }
 
 func putLiveRow(transaction *tablet.Transaction, extent shard.Extent, row RowRecord) {
@@ -82,7 +108,8 @@ func putLiveRow(transaction *tablet.Transaction, extent shard.Extent, row RowRec
 	AddCounter(transaction, extent.Volume, row.UsedSlots, row.ChunkBlocks)
 }
 
-// ReleaseExtent takes the extent at key, whose record the caller deletes, from its volume's counters and adds it to changes.
+// ReleaseExtent takes the extent at key, whose record the caller deletes, from its volume's counters and adds it to
+// changes.
 func ReleaseExtent(transaction *tablet.Transaction, changes RowChanges, key []byte, extent shard.Extent) error {
 	AddCounter(transaction, extent.Volume, LogicalBytesIndex, -extent.Length)
 	if IsOldCopyKey(key) {
@@ -107,7 +134,11 @@ func freeRow(transaction *tablet.Transaction, extent shard.Extent) error {
 		return err
 	}
 	if !exists {
-		return errkind.Corrupt.Errorf("the extent at block %d of volume %s is referenced but not live", extent.Block, extent.Volume)
+		return errkind.Corrupt.Errorf(
+			"the extent at block %d of volume %s is referenced but not live",
+			extent.Block,
+			extent.Volume,
+		)
 	}
 	rows.Delete(transaction, GetRowKey(extent))
 	FreedTable.Put(transaction, GetRowKey(extent), row)
@@ -134,7 +165,8 @@ func ListLiveRows(reader tablet.Reader, id shard.VolumeID, startBlock, maxBlocks
 	batch := RowBatch{Rows: shard.RowSet{}, EndBlock: startBlock, IsLast: true}
 	span := table.Span{Prefix: NewVolumeKey(id), Start: NewRowKey(id, startBlock)}
 	err := LiveTable.Scan(reader, span, func(row table.Row[RowRecord]) (bool, error) {
-		if batch.IsLast = len(batch.Rows) == 0 || row.Record.ChunkBlocks <= maxBlocks; batch.IsLast {
+		batch.IsLast = len(batch.Rows) == 0 || row.Record.ChunkBlocks <= maxBlocks
+		if batch.IsLast {
 			blocks := GetRowBlocks(row)
 			batch.Rows[row.Record.UsedSlots] = batch.Rows[row.Record.UsedSlots].AppendRange(blocks)
 			batch.EndBlock, maxBlocks = blocks.GetEnd(), maxBlocks-blocks.Count

@@ -79,7 +79,8 @@ type MemberPage struct {
 	IsLast    bool
 }
 
-// ListMembers omits the members of rows that a restore has found to be lost. A page may be empty without being the last.
+// ListMembers omits the members of rows that a restore has found to be lost. A page may be empty without being the
+// last.
 func ListMembers(reader tablet.Reader, query MemberQuery) (MemberPage, error) {
 	page, visitedCount := MemberPage{NextBlock: query.StartBlock, IsLast: true}, 0
 	span := table.Span{Prefix: NewVolumeKey(query.Volume), Start: NewRowKey(query.Volume, query.StartBlock)}
@@ -106,13 +107,17 @@ func ListMembers(reader tablet.Reader, query MemberQuery) (MemberPage, error) {
 // ListRowMembers is ListMembers for the row at block.
 func ListRowMembers(reader tablet.Reader, id shard.VolumeID, block int64) ([]Member, error) {
 	var members []Member
-	err := MemberTable.Scan(reader, table.Span{Prefix: NewRowKey(id, block)}, func(row table.Row[MemberRecord]) (bool, error) {
-		member, isMovable, err := readMember(reader, row)
-		if isMovable {
-			members = append(members, member)
-		}
-		return true, err
-	})
+	err := MemberTable.Scan(
+		reader,
+		table.Span{Prefix: NewRowKey(id, block)},
+		func(row table.Row[MemberRecord]) (bool, error) {
+			member, isMovable, err := readMember(reader, row)
+			if isMovable {
+				members = append(members, member)
+			}
+			return true, err
+		},
+	)
 	return members, err
 }
 
@@ -136,11 +141,17 @@ type memberScan struct {
 	IsComplete bool   `cbor:"2,keyasint,omitempty"`
 }
 
-// IndexMembers adds the member records of the extents of records format 1, and marks those of at most maxSmallLength bytes
-// as unpacked. It resumes where an earlier leader stopped, and costs one read once it has finished. It returns the volumes
-// whose Usage it has changed, also with an error. The records enlarge the tablet by a large share, so it fails instead of
-// adding one while tablet.Transaction.CheckSpace does. It stops without an error once isInterrupted holds.
-func IndexMembers(ctx context.Context, leader *tablet.Leader, maxSmallLength int64, isInterrupted func() bool) (map[shard.VolumeID]bool, error) {
+// IndexMembers adds the member records of the extents of records format 1, and marks those of at most maxSmallLength
+// bytes as unpacked. It resumes where an earlier leader stopped, and costs one read once it has finished. It returns
+// the volumes whose Usage it has changed, also with an error. The records enlarge the tablet by a large share, so it
+// fails instead of adding one while tablet.Transaction.CheckSpace does. It stops without an error once isInterrupted
+// holds.
+func IndexMembers(
+	ctx context.Context,
+	leader *tablet.Leader,
+	maxSmallLength int64,
+	isInterrupted func() bool,
+) (map[shard.VolumeID]bool, error) {
 	volumes := map[shard.VolumeID]bool{}
 	for !isInterrupted() {
 		var scan memberScan
@@ -171,7 +182,8 @@ func IndexMembers(ctx context.Context, leader *tablet.Leader, maxSmallLength int
 	return volumes, nil
 }
 
-// IndexExtents skips an extent that has changed since rows was read: it has been freed, or a move has given it a member record.
+// IndexExtents skips an extent that has changed since rows was read: it has been freed, or a move has given it a member
+// record.
 func IndexExtents(transaction *tablet.Transaction, rows []table.Row[shard.Extent], maxSmallLength int64) error {
 	scan := memberScan{IsComplete: len(rows) < table.PageSize}
 	spaceErr := transaction.CheckSpace()

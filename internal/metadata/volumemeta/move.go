@@ -43,8 +43,8 @@ type MoveResult struct {
 	Volumes []shard.VolumeID
 }
 
-// CommitMove registers a moved row and points its members' extents at it. It changes no object record, so ETags, version
-// IDs, times and locks stay as they are. The ordering rules of a move are:
+// CommitMove registers a moved row and points its members' extents at it. It changes no object record, so ETags,
+// version IDs, times and locks stay as they are. The ordering rules of a move are:
 //
 //  1. The builder verifies each member against the digest of its extent before it writes. Otherwise a move would give
 //     wrong bytes a valid checksum.
@@ -57,8 +57,9 @@ type MoveResult struct {
 //  6. An old copy keeps its row live until the garbage delay has passed after this commit, for readers that hold its extent.
 //  7. A row is freed only with its last reference; see movedRow.
 //
-// The extent's key does not change, so a lease, an upload, a pin or a garbage entry covers the new copy as it covered the old
-// one. A leader whose group has been superseded commits only to its own records, and its punches fail the lineage check.
+// The extent's key does not change, so a lease, an upload, a pin or a garbage entry covers the new copy as it covered
+// the old one. A leader whose group has been superseded commits only to its own records, and its punches fail the
+// lineage check.
 func CommitMove(transaction *tablet.Transaction, move Move) (MoveResult, error) {
 	if err := move.checkMembers(); err != nil {
 		return MoveResult{}, err
@@ -80,13 +81,30 @@ func (move Move) checkMembers() error {
 		extent := member.NewExtent
 		switch {
 		case keys[string(member.Key)] || IsOldCopyKey(member.Key):
-			return errkind.Invalid.Errorf("member %d of a move has key %x, which is repeated or belongs to an old copy", index, member.Key)
+			return errkind.Invalid.Errorf(
+				"member %d of a move has key %x, which is repeated or belongs to an old copy",
+				index,
+				member.Key,
+			)
 		case extent.Length != member.Extent.Length:
-			return errkind.Invalid.Errorf("member %d of a move has %d bytes, and its copy has %d", index, member.Extent.Length, extent.Length)
+			return errkind.Invalid.Errorf(
+				"member %d of a move has %d bytes, and its copy has %d",
+				index,
+				member.Extent.Length,
+				extent.Length,
+			)
 		case extent.Volume != first.Volume || extent.Block != first.Block || extent.Shape != first.Shape ||
 			extent.Offset < endOffset || extent.Offset+extent.Length > extent.Shape.GetCapacity():
-			return errkind.Invalid.Errorf("member %d of a move, at offset %d of block %d of volume %s, does not follow offset %d within the row at block %d of volume %s",
-				index, extent.Offset, extent.Block, extent.Volume, endOffset, first.Block, first.Volume)
+			return errkind.Invalid.Errorf(
+				"member %d of a move, at offset %d of block %d of volume %s, does not follow offset %d within the row at block %d of volume %s",
+				index,
+				extent.Offset,
+				extent.Block,
+				extent.Volume,
+				endOffset,
+				first.Block,
+				first.Volume,
+			)
 		}
 		keys[string(member.Key)], endOffset = true, extent.Offset+extent.Length
 	}

@@ -35,7 +35,8 @@ const (
 	// DirtyRow holds bytes of a member that has been freed or moved away. The queue is ordered by the first such event.
 	// It begins with the rows that have an undecodable block, which are always overdue.
 	DirtyRow RewriteReason = iota + 1
-	// SparseRow is a DirtyRow of which at least half is dead, so that its rewrite frees at least as many bytes as it copies.
+	// SparseRow is a DirtyRow of which at least half is dead, so that its rewrite frees at least as many bytes as it
+	// copies.
 	SparseRow
 	// PartialRow was not filled. The queue is ordered by the time of writing.
 	PartialRow
@@ -63,7 +64,8 @@ func (row movedRow) getDeadBytes() int64 {
 	return row.TotalBytes - row.LiveBytes
 }
 
-// StoreMovedRow replaces the record of the extent's row, which was previous, together with its queue entries and its counter.
+// StoreMovedRow replaces the record of the extent's row, which was previous, together with its queue entries and its
+// counter.
 func StoreMovedRow(transaction *tablet.Transaction, extent shard.Extent, previous, next movedRow) {
 	rowKey := GetRowKey(extent)
 	if next.LiveBytes < next.TotalBytes && next.DirtySince.IsZero() {
@@ -113,8 +115,15 @@ func (changes RowChanges) ApplyChanges(transaction *tablet.Transaction) error {
 			next.LiveBytes -= change.liveBytes
 			next.ReferenceCount -= change.referenceCount
 			if next.LiveBytes < 0 || next.ReferenceCount < 0 {
-				return errkind.Corrupt.Errorf("the row at block %d of volume %s has %d references and %d live bytes, and cannot lose %d and %d",
-					change.Extent.Block, change.Extent.Volume, previous.ReferenceCount, previous.LiveBytes, change.referenceCount, change.liveBytes)
+				return errkind.Corrupt.Errorf(
+					"the row at block %d of volume %s has %d references and %d live bytes, and cannot lose %d and %d",
+					change.Extent.Block,
+					change.Extent.Volume,
+					previous.ReferenceCount,
+					previous.LiveBytes,
+					change.referenceCount,
+					change.liveBytes,
+				)
 			}
 			StoreMovedRow(transaction, change.Extent, previous, next)
 			isFreed = next.ReferenceCount == 0
@@ -137,22 +146,34 @@ type RewritableRow struct {
 	IsDamaged bool
 }
 
-// ScanRewritableRows visits a queue, oldest first, until visit returns false. It omits rows that a restore has found to be lost.
-func ScanRewritableRows(reader tablet.Reader, reason RewriteReason, visit func(RewritableRow) (more bool, err error)) error {
-	return rewriteTable.Scan(reader, table.Span{Prefix: []byte{byte(reason)}}, func(entry table.Row[struct{}]) (bool, error) {
-		timeKey, rowKey := entry.Key[:1+TimeKeySize], slices.Clone(entry.Key[1+TimeKeySize:])
-		if version, err := LiveTable.GetVersion(reader, rowKey); err != nil || version == 0 {
-			return true, err
-		}
-		row, _, err := MovedRowTable.Get(reader, rowKey)
-		if err != nil {
-			return false, err
-		}
-		return visit(RewritableRow{
-			RowAddress: RowAddress{ParseVolumeKey(rowKey), table.GetFinalInteger(rowKey)},
-			LiveBytes:  row.LiveBytes, TotalBytes: row.TotalBytes, Since: time.Unix(0, table.GetFinalInteger(timeKey)), IsDamaged: row.IsDamaged,
-		})
-	})
+// ScanRewritableRows visits a queue, oldest first, until visit returns false. It omits rows that a restore has found to
+// be lost.
+func ScanRewritableRows(
+	reader tablet.Reader,
+	reason RewriteReason,
+	visit func(RewritableRow) (more bool, err error),
+) error {
+	return rewriteTable.Scan(
+		reader,
+		table.Span{Prefix: []byte{byte(reason)}},
+		func(entry table.Row[struct{}]) (bool, error) {
+			timeKey, rowKey := entry.Key[:1+TimeKeySize], slices.Clone(entry.Key[1+TimeKeySize:])
+			if version, err := LiveTable.GetVersion(reader, rowKey); err != nil || version == 0 {
+				return true, err
+			}
+			row, _, err := MovedRowTable.Get(reader, rowKey)
+			if err != nil {
+				return false, err
+			}
+			return visit(RewritableRow{
+				RowAddress: RowAddress{ParseVolumeKey(rowKey), table.GetFinalInteger(rowKey)},
+				LiveBytes:  row.LiveBytes,
+				TotalBytes: row.TotalBytes,
+				Since:      time.Unix(0, table.GetFinalInteger(timeKey)),
+				IsDamaged:  row.IsDamaged,
+			})
+		},
+	)
 }
 
 // CorrectQueuedRows tolerates no skew, because a collection rewrites only the rows that were queued before it.
@@ -173,7 +194,12 @@ func CorrectQueuedRows(ctx context.Context, leader *tablet.Leader, reason Rewrit
 					}
 				}
 				if next != previous {
-					StoreMovedRow(transaction, shard.Extent{Volume: ParseVolumeKey(rowKey), Block: table.GetFinalInteger(rowKey)}, previous, next)
+					StoreMovedRow(
+						transaction,
+						shard.Extent{Volume: ParseVolumeKey(rowKey), Block: table.GetFinalInteger(rowKey)},
+						previous,
+						next,
+					)
 				}
 				return err
 			})

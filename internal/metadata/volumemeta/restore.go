@@ -49,7 +49,8 @@ func RestoreRecord(record tablet.Record, epoch RestoreEpoch, survey ShardSurvey)
 		return record, err
 	} else if isRow {
 		isLost, err := survey.IsRowLost(ParseVolumeKey(row.Key), GetRowBlocks(row), row.Record.UsedSlots)
-		if record.Key = LiveTable.NewKey(row.Key); isLost {
+		record.Key = LiveTable.NewKey(row.Key)
+		if isLost {
 			record.Key = LostTable.NewKey(row.Key)
 		}
 		return record, err
@@ -64,7 +65,12 @@ func RestoreRecord(record tablet.Record, epoch RestoreEpoch, survey ShardSurvey)
 // their shards may have been committed or deleted. Every shard has to be audited.
 func restoreVolume(volume Volume, epoch RestoreEpoch, survey ShardSurvey) (tablet.Record, error) {
 	if max(volume.ID.GetSequence(), volume.ShardCount) >= epoch.getFirstNumber() {
-		return tablet.Record{}, errkind.Invalid.Errorf("volume %s with shard count %d exceeds the numbers that precede restore epoch %d", volume.ID, volume.ShardCount, epoch)
+		return tablet.Record{}, errkind.Invalid.Errorf(
+			"volume %s with shard count %d exceeds the numbers that precede restore epoch %d",
+			volume.ID,
+			volume.ShardCount,
+			epoch,
+		)
 	}
 	volume.IsSealed, volume.Operation, volume.Suspended, volume.ShardCount = true, nil, nil, epoch.getFirstNumber()
 	// The survey may find files from which those blocks decode.
@@ -104,7 +110,11 @@ func ParseRowRecord(record tablet.Record) (ListedRow, bool, error) {
 	if !isRow || err != nil {
 		return ListedRow{}, isRow, err
 	}
-	return ListedRow{Volume: ParseVolumeKey(row.Key), Blocks: GetRowBlocks(row), IsLost: LostTable.HasKey(record.Key)}, true, nil
+	return ListedRow{
+		Volume: ParseVolumeKey(row.Key),
+		Blocks: GetRowBlocks(row),
+		IsLost: LostTable.HasKey(record.Key),
+	}, true, nil
 }
 
 func parseListedRow(record tablet.Record) (table.Row[RowRecord], bool, error) {
@@ -124,7 +134,8 @@ func ParseExtentRecord(record tablet.Record) (Member, bool, error) {
 type RecoveredRow struct {
 	// Members are those that the backup lists at an older position.
 	Members []MovedMember
-	// TotalBytes sums all members of the row's index. The others are dead, so a rewrite removes them once the quarantine ends.
+	// TotalBytes sums all members of the row's index. The others are dead, so a rewrite removes them once the
+	// quarantine ends.
 	TotalBytes int64
 }
 
@@ -155,7 +166,12 @@ func PutRecoveredRow(transaction *tablet.Transaction, recovered RecoveredRow) er
 			return err
 		}
 		if !bytes.Equal(NewMemberKey(current), NewMemberKey(member.Extent)) {
-			return errkind.Conflict.Errorf("extent %x is not at block %d of volume %s", member.Key, member.Extent.Block, member.Extent.Volume)
+			return errkind.Conflict.Errorf(
+				"extent %x is not at block %d of volume %s",
+				member.Key,
+				member.Extent.Block,
+				member.Extent.Volume,
+			)
 		}
 		if err := swapExtent(transaction, member.Key, current, member.NewExtent); err != nil {
 			return err
@@ -167,7 +183,11 @@ func PutRecoveredRow(transaction *tablet.Transaction, recovered RecoveredRow) er
 	destination := recovered.Members[0].NewExtent
 	// A cluster that was restored from an older backup may have revived a row that this backup lists as freed.
 	FreedTable.Delete(transaction, GetRowKey(destination))
-	putLiveRow(transaction, destination, RowRecord{ChunkBlocks: destination.Shape.ChunkBlocks, UsedSlots: destination.Shape.UsedSlots})
+	putLiveRow(
+		transaction,
+		destination,
+		RowRecord{ChunkBlocks: destination.Shape.ChunkBlocks, UsedSlots: destination.Shape.UsedSlots},
+	)
 	StoreMovedRow(transaction, destination, movedRow{}, counts)
 	return sources.ApplyChanges(transaction)
 }

@@ -1,8 +1,9 @@
 // Package volumemeta owns the records of volumes, rows and extents in an object tablet, and the moves between rows.
 //
-// A volume record changes only by SwapVolume, which its version fences. A block is reserved once, a row is live while an
-// extent record points into it, and the usage counters change in the same transaction as those records. The key of an
-// extent is opaque here. Package metadata reads the exported tables, and changes rows only through the functions of this package.
+// A volume record changes only by SwapVolume, which its version fences. A block is reserved once, a row is live while
+// an extent record points into it, and the usage counters change in the same transaction as those records. The key of
+// an extent is opaque here. Package metadata reads the exported tables, and changes rows only through the functions of
+// this package.
 package volumemeta
 
 import (

@@ -57,14 +57,20 @@ func ReadVolumeState(reader tablet.Reader, id shard.VolumeID) (VolumeState, erro
 	return completeVolumeState(reader, volume)
 }
 
-// ListVolumeStates returns the volumes of the tablet, of any kind, whose ID without the packed flag is at least firstID.
+// ListVolumeStates returns the volumes of the tablet, of any kind, whose ID without the packed flag is at least
+// firstID.
 func ListVolumeStates(reader tablet.Reader, firstID shard.VolumeID) (states []VolumeState, err error) {
 	appendState := func(row table.Row[Volume]) (bool, error) {
 		state, err := completeVolumeState(reader, VersionedVolume{row.Record, row.Version})
 		states = append(states, state)
 		return true, err
 	}
-	err = VolumeTable.ScanRange(reader, NewVolumeKey(firstID), NewVolumeKey(shard.VolumeID(0).SetPackedFlag()), appendState)
+	err = VolumeTable.ScanRange(
+		reader,
+		NewVolumeKey(firstID),
+		NewVolumeKey(shard.VolumeID(0).SetPackedFlag()),
+		appendState,
+	)
 	if err == nil {
 		err = VolumeTable.Scan(reader, table.Span{Start: NewVolumeKey(firstID.SetPackedFlag())}, appendState)
 	}
@@ -79,7 +85,8 @@ func completeVolumeState(reader tablet.Reader, volume VersionedVolume) (state Vo
 	if state.Allocation, _, err = allocationTable.Get(reader, NewVolumeKey(volume.ID)); err != nil {
 		return state, err
 	}
-	// The record's flag outlasts the last lost row, which goes when its extents are deleted, or are found elsewhere by the restore.
+	// The record's flag outlasts the last lost row, which goes when its extents are deleted, or are found elsewhere by
+	// the restore.
 	if state.HasLostRows {
 		if state.HasLostRows, err = subtractLostRows(reader, volume.ID, state.Usage.BlocksByUsedSlots); err != nil {
 			return state, err
@@ -98,10 +105,15 @@ func completeVolumeState(reader tablet.Reader, volume VersionedVolume) (state Vo
 }
 
 // subtractLostRows leaves the live rows in blocksByUsedSlots, because no step reads or builds the others.
-func subtractLostRows(reader tablet.Reader, id shard.VolumeID, blocksByUsedSlots map[int]int64) (hasLostRows bool, err error) {
+func subtractLostRows(
+	reader tablet.Reader,
+	id shard.VolumeID,
+	blocksByUsedSlots map[int]int64,
+) (hasLostRows bool, err error) {
 	err = LostTable.Scan(reader, table.Span{Prefix: NewVolumeKey(id)}, func(row table.Row[RowRecord]) (bool, error) {
 		hasLostRows = true
-		if blocksByUsedSlots[row.Record.UsedSlots] -= row.Record.ChunkBlocks; blocksByUsedSlots[row.Record.UsedSlots] == 0 {
+		blocksByUsedSlots[row.Record.UsedSlots] -= row.Record.ChunkBlocks
+		if blocksByUsedSlots[row.Record.UsedSlots] == 0 {
 			delete(blocksByUsedSlots, row.Record.UsedSlots)
 		}
 		return true, nil
@@ -143,7 +155,13 @@ func TakeVolumeIndex(transaction *tablet.Transaction, kind VolumeKind) (uint32, 
 }
 
 // CreateVolume assigns an ID of its Kind to volume and stores it as open. It returns the allocation to reserve from.
-func CreateVolume(transaction *tablet.Transaction, tabletID tablet.ID, epoch RestoreEpoch, volume *Volume, endBlock int64) (Allocation, error) {
+func CreateVolume(
+	transaction *tablet.Transaction,
+	tabletID tablet.ID,
+	epoch RestoreEpoch,
+	volume *Volume,
+	endBlock int64,
+) (Allocation, error) {
 	sequence, err := GetLastVolumeSequence(transaction)
 	sequence = max(sequence, epoch.getFirstNumber())
 	SequenceTable.Put(transaction, nil, sequence+1)
@@ -162,9 +180,15 @@ func GetAllocation(reader tablet.Reader, id shard.VolumeID) (Allocation, error) 
 }
 
 // ReserveBlocks hands out the next blockCount blocks of a volume. They are never handed out again.
-func ReserveBlocks(transaction *tablet.Transaction, id shard.VolumeID, allocation Allocation, blockCount int64) shard.Range {
+func ReserveBlocks(
+	transaction *tablet.Transaction,
+	id shard.VolumeID,
+	allocation Allocation,
+	blockCount int64,
+) shard.Range {
 	reserved := shard.Range{Start: allocation.NextBlock, Count: blockCount}
-	if allocation.NextBlock += blockCount; allocation.NextBlock >= allocation.EndBlock {
+	allocation.NextBlock += blockCount
+	if allocation.NextBlock >= allocation.EndBlock {
 		allocation.ExhaustedAt = transaction.GetTime()
 	}
 	allocationTable.Put(transaction, NewVolumeKey(id), allocation)

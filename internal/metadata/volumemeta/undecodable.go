@@ -43,14 +43,22 @@ func (volume *Volume) HasUndecodableBlock(extent shard.Extent) bool {
 	if extent.IsPacked() {
 		// A member that reaches the end of a chunk continues at the start of the next one.
 		firstBlock := extent.Offset / shard.BlockSize
-		start, blockCount := extent.Block+firstBlock%chunkBlocks, shard.CountCoveringBlocks(extent.Offset+extent.Length)-firstBlock
-		blocks = blocks.IntersectRanges(shard.NewRanges(start-chunkBlocks, blockCount).AddRanges(shard.NewRanges(start, blockCount)))
+		start, blockCount := extent.Block+firstBlock%chunkBlocks, shard.CountCoveringBlocks(
+			extent.Offset+extent.Length,
+		)-firstBlock
+		blocks = blocks.IntersectRanges(
+			shard.NewRanges(start-chunkBlocks, blockCount).AddRanges(shard.NewRanges(start, blockCount)),
+		)
 	}
 	return len(blocks.IntersectRanges(volume.UndecodableBlocks)) > 0
 }
 
 // ListOverlappingRows returns the first block of each live row that has one of blocks.
-func ListOverlappingRows(reader tablet.Reader, id shard.VolumeID, blocks shard.Ranges) (firstBlocks []int64, err error) {
+func ListOverlappingRows(
+	reader tablet.Reader,
+	id shard.VolumeID,
+	blocks shard.Ranges,
+) (firstBlocks []int64, err error) {
 	err = LiveTable.Scan(reader, table.Span{Prefix: NewVolumeKey(id)}, func(row table.Row[RowRecord]) (bool, error) {
 		if rowBlocks := GetRowBlocks(row); len(shard.Ranges{rowBlocks}.IntersectRanges(blocks)) > 0 {
 			firstBlocks = append(firstBlocks, rowBlocks.Start)

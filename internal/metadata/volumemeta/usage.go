@@ -150,7 +150,11 @@ func NewTraffic(cost erasure.Cost, blockCount int64) Traffic {
 
 // AddTraffic returns the sum of both counts.
 func (traffic Traffic) AddTraffic(other Traffic) Traffic {
-	return Traffic{traffic.NetworkBytes + other.NetworkBytes, traffic.DiskReadBytes + other.DiskReadBytes, traffic.DiskWriteBytes + other.DiskWriteBytes}
+	return Traffic{
+		traffic.NetworkBytes + other.NetworkBytes,
+		traffic.DiskReadBytes + other.DiskReadBytes,
+		traffic.DiskWriteBytes + other.DiskWriteBytes,
+	}
 }
 
 // SubtractTraffic returns the difference of both counts.

@@ -52,11 +52,13 @@ type Volume struct {
 	Decoding DecodeProgress `cbor:"20,keyasint,omitzero"`
 	// HasHadUndecodableBlocks never reverts, because the write of a Decode step can be delayed without bound.
 	HasHadUndecodableBlocks bool `cbor:"22,keyasint,omitempty"`
-	// IsNarrowed is true if the volume was created with another profile than its policy, usually for lack of nodes or racks, or has
-	// entered a cohort with a stricter one, and still has that profile. It then follows a frozen policy too.
-	// It is false in the destination of a move that keeps the rack or host tolerance of a split which was cancelled, or undone by a restore.
+	// IsNarrowed is true if the volume was created with another profile than its policy, usually for lack of nodes or
+	// racks, or has entered a cohort with a stricter one, and still has that profile. It then follows a frozen policy
+	// too. It is false in the destination of a move that keeps the rack or host tolerance of a split which was
+	// cancelled, or undone by a restore.
 	IsNarrowed bool `cbor:"25,keyasint,omitempty"`
-	// HasLostRows is true if a restore has taken rows that are no longer stored off the live list. Usage.LogicalBytes still counts them.
+	// HasLostRows is true if a restore has taken rows that are no longer stored off the live list. Usage.LogicalBytes
+	// still counts them.
 	HasLostRows bool `cbor:"30,keyasint,omitempty"`
 }
 
@@ -83,8 +85,8 @@ type Shard struct {
 	// IsTrimmed is true once blocks that belong to no live or freed row have been punched.
 	IsTrimmed bool   `cbor:"5,keyasint,omitempty"`
 	Damage    Damage `cbor:"6,keyasint,omitempty"`
-	// HasMissedScrub is true for a retiring shard that Volume.Verified does not cover. Reinstating it clears Verified.Time.
-	// It is also true for a pending shard whose operation was suspended during a scrub.
+	// HasMissedScrub is true for a retiring shard that Volume.Verified does not cover. Reinstating it clears
+	// Verified.Time. It is also true for a pending shard whose operation was suspended during a scrub.
 	HasMissedScrub bool `cbor:"7,keyasint,omitempty"`
 	// Replacement is 0 in every committed shard.
 	Replacement Replacement `cbor:"8,keyasint,omitempty"`
@@ -128,16 +130,18 @@ type Operation struct {
 	NextBlock int64 `cbor:"5,keyasint,omitempty"`
 	IsBuilt   bool  `cbor:"6,keyasint,omitempty"`
 	Reencode  bool  `cbor:"7,keyasint,omitempty"`
-	// BuiltBlocks sums the chunk sizes of the rows that were built, by their used slot count. Some may have been freed since.
+	// BuiltBlocks sums the chunk sizes of the rows that were built, by their used slot count. Some may have been freed
+	// since.
 	BuiltBlocks map[int]int64 `cbor:"8,keyasint,omitempty"`
 	// Move is zero unless the operation copies shards at an administrator's request.
 	Move MovePurpose `cbor:"9,keyasint,omitempty"`
 	// LaterSpans start above NextBlock, and are never changed in place.
 	LaterSpans shard.Ranges `cbor:"10,keyasint,omitempty"`
-	// BuildNumber is 0 until a suspended operation resumes or has lost targets replaced. It is then the first number of Pending[0].
+	// BuildNumber is 0 until a suspended operation resumes or has lost targets replaced. It is then the first number of
+	// Pending[0].
 	BuildNumber uint32 `cbor:"11,keyasint,omitempty"`
-	// SpaceUse, if not nil, is the limit that applies to the pending shards. Otherwise that follows from Class. The value is
-	// never changed in place.
+	// SpaceUse, if not nil, is the limit that applies to the pending shards. Otherwise that follows from Class. The
+	// value is never changed in place.
 	SpaceUse *shard.SpaceUse `cbor:"12,keyasint,omitzero"`
 }
 
@@ -227,12 +231,20 @@ func (volume *Volume) ListCommittedShards() []Shard {
 
 // ListAllShards returns the committed shards followed by the pending ones, those of a suspended operation included.
 func (volume *Volume) ListAllShards() []Shard {
-	return slices.Concat(volume.Shards, volume.Retiring, volume.Operation.getPendingShards(), volume.Suspended.getPendingShards())
+	return slices.Concat(
+		volume.Shards,
+		volume.Retiring,
+		volume.Operation.getPendingShards(),
+		volume.Suspended.getPendingShards(),
+	)
 }
 
 // ListBuildTargets returns the shards that the jobs of the volume's operation write.
 func (volume *Volume) ListBuildTargets() []Shard {
-	targets := slices.DeleteFunc(slices.Clone(volume.Operation.Pending), func(entry Shard) bool { return entry.Replacement == BuiltReplacement })
+	targets := slices.DeleteFunc(
+		slices.Clone(volume.Operation.Pending),
+		func(entry Shard) bool { return entry.Replacement == BuiltReplacement },
+	)
 	for _, entry := range volume.Suspended.getPendingShards() {
 		if entry.Replacement == UnbuiltReplacement {
 			targets = append(targets, entry)
@@ -253,7 +265,13 @@ func (operation *Operation) cloneOperation() *Operation {
 		return nil
 	}
 	clone := *operation
-	clone.Kept, clone.Pending, clone.BuiltBlocks = slices.Clone(operation.Kept), slices.Clone(operation.Pending), maps.Clone(operation.BuiltBlocks)
+	clone.Kept, clone.Pending, clone.BuiltBlocks = slices.Clone(
+		operation.Kept,
+	), slices.Clone(
+		operation.Pending,
+	), maps.Clone(
+		operation.BuiltBlocks,
+	)
 	return &clone
 }
 
@@ -264,7 +282,12 @@ func (volume *Volume) HasShard(number uint32) bool {
 
 // ContainsShard reports whether isSelected holds for one of ListAllShards.
 func (volume *Volume) ContainsShard(isSelected func(Shard) bool) bool {
-	lists := [][]Shard{volume.Shards, volume.Retiring, volume.Operation.getPendingShards(), volume.Suspended.getPendingShards()}
+	lists := [][]Shard{
+		volume.Shards,
+		volume.Retiring,
+		volume.Operation.getPendingShards(),
+		volume.Suspended.getPendingShards(),
+	}
 	return slices.ContainsFunc(lists, func(list []Shard) bool { return slices.ContainsFunc(list, isSelected) })
 }
 
@@ -279,7 +302,10 @@ func (volume *Volume) ListSlotNodes() []topology.NodeID {
 
 // SortShards puts Shards in slot order.
 func (volume *Volume) SortShards() {
-	slices.SortStableFunc(volume.Shards, func(a, b Shard) int { return volume.Code.GetSlot(a.Role) - volume.Code.GetSlot(b.Role) })
+	slices.SortStableFunc(
+		volume.Shards,
+		func(a, b Shard) int { return volume.Code.GetSlot(a.Role) - volume.Code.GetSlot(b.Role) },
+	)
 }
 
 // CloneVolume returns a copy that shares no mutable state with the volume.

@@ -76,7 +76,11 @@ func (b *builder) buildRow(ctx context.Context, request Request) (Result, error)
 }
 
 // writeRow returns the extent of each of copies once every chunk is synced.
-func (b *builder) writeRow(ctx context.Context, request Request, copies []memberCopy) (extents []shard.Extent, failedTargets []topology.NodeID, err error) {
+func (b *builder) writeRow(
+	ctx context.Context,
+	request Request,
+	copies []memberCopy,
+) (extents []shard.Extent, failedTargets []topology.NodeID, err error) {
 	volume, block := request.Targets[0].Shard.Volume, request.Blocks.Start
 	index, chunks, err := assembleRow(copies, request.Code.DataSlots, request.ChunkSize, volume, block)
 	if err != nil {

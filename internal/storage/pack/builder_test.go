@@ -84,7 +84,11 @@ func TestMembersOfOneShardAreReadInOneCall(t *testing.T) {
 
 func TestMembersAreDecodedAroundFailures(t *testing.T) {
 	c := startCluster(t)
-	members := slices.Concat(c.moveMembers(c.writeRows(1, slices.Repeat([]int64{30000}, 20)...)), c.writeRows(1, 100), c.writeRows(dataSlots, chunkSize))
+	members := slices.Concat(
+		c.moveMembers(c.writeRows(1, slices.Repeat([]int64{30000}, 20)...)),
+		c.writeRows(1, 100),
+		c.writeRows(dataSlots, chunkSize),
+	)
 	request := c.newRequest(members)
 	for _, sources := range request.Sources {
 		// The caller refuses calls for another node ID.
@@ -209,7 +213,10 @@ func TestObjectCannotPutAnIndexIntoSlotZero(t *testing.T) {
 	planned, err := pack.PlanRow(request.Members, dataSlots, chunkSize)
 	require.NoError(t, err)
 	content := c.newContent(chunkSize)
-	copy(content[shard.BlockSize-planned.Members[0].Offset:], planned.Encode(request.Targets[0].Shard.Volume, request.Blocks.Start+1))
+	copy(
+		content[shard.BlockSize-planned.Members[0].Offset:],
+		planned.Encode(request.Targets[0].Shard.Volume, request.Blocks.Start+1),
+	)
 	request.Members[0] = c.writeRow(content, request.Members[0].Extent.Shape)
 	_, err = c.buildRow(request)
 	require.ErrorIs(t, err, errkind.Conflict)

@@ -66,12 +66,19 @@ func startCluster(t *testing.T) *testCluster {
 	t.Parallel()
 	credentials := rpctest.NewCredentials(t)
 	c := &testCluster{
-		t: t, ctx: qos.WithClass(t.Context(), qos.ClassClient), caller: rpctest.StartEndpoint(t, credentials, topology.Peer{ID: 1000}),
-		random: rand.NewChaCha8([32]byte{}), contents: map[string][]byte{}, volumeCount: 1,
+		t:           t,
+		ctx:         qos.WithClass(t.Context(), qos.ClassClient),
+		caller:      rpctest.StartEndpoint(t, credentials, topology.Peer{ID: 1000}),
+		random:      rand.NewChaCha8([32]byte{}),
+		contents:    map[string][]byte{},
+		volumeCount: 1,
 	}
 	c.client = shardclient.New(c.caller.Client)
 	for index := range slotCount + 1 {
-		node := &testNode{Endpoint: rpctest.StartEndpoint(t, credentials, topology.Peer{ID: topology.NodeID(index + 1)}), disk: memfs.New()}
+		node := &testNode{
+			Endpoint: rpctest.StartEndpoint(t, credentials, topology.Peer{ID: topology.NodeID(index + 1)}),
+			disk:     memfs.New(),
+		}
 		node.Server.Authorize = func(ctx context.Context, method string) error {
 			if method == "storage.Read" && qos.GetClass(ctx) == qos.ClassPacking {
 				c.readCount.Add(1)
@@ -79,7 +86,13 @@ func startCluster(t *testing.T) *testCluster {
 			return nil
 		}
 		node.store = openStore(t, node.disk)
-		service := shardservice.Register(node.Server, node.Client, node.Peer.ID, node.store, shardservice.NewLineageGuard(storage.Lineage{}, func(storage.Lineage) error { return nil }))
+		service := shardservice.Register(
+			node.Server,
+			node.Client,
+			node.Peer.ID,
+			node.store,
+			shardservice.NewLineageGuard(storage.Lineage{}, func(storage.Lineage) error { return nil }),
+		)
 		pack.RegisterBuilder(node.Server, shardclient.NewThrottled(node.Client, service, node.Peer))
 		c.nodes = append(c.nodes, node)
 	}
@@ -87,7 +100,14 @@ func startCluster(t *testing.T) *testCluster {
 }
 
 func openStore(t *testing.T, disk *memfs.FileSystem) *shardstore.Store {
-	store, err := shardstore.Open(shardstore.Options{Directory: shardDirectory, FileSystem: disk, CapacityBytes: capacityBytes, ReservedBytes: reservedBytes})
+	store, err := shardstore.Open(
+		shardstore.Options{
+			Directory:     shardDirectory,
+			FileSystem:    disk,
+			CapacityBytes: capacityBytes,
+			ReservedBytes: reservedBytes,
+		},
+	)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = store.Close() })
 	return store
@@ -95,7 +115,13 @@ func openStore(t *testing.T, disk *memfs.FileSystem) *shardstore.Store {
 
 func (c *testCluster) locateShards(volume shard.VolumeID) (locations []storage.Location) {
 	for number, role := range code.ListRoles(narrowProfile) {
-		locations = append(locations, storage.Location{Shard: shard.ID{Volume: volume, Number: uint32(number), Role: role}, Peer: c.nodes[code.GetSlot(role)].Peer})
+		locations = append(
+			locations,
+			storage.Location{
+				Shard: shard.ID{Volume: volume, Number: uint32(number), Role: role},
+				Peer:  c.nodes[code.GetSlot(role)].Peer,
+			},
+		)
 	}
 	return locations
 }
@@ -119,8 +145,14 @@ func (c *testCluster) writeRow(content []byte, shape shard.RowShape) pack.Member
 		require.NoError(c.t, c.client.WriteShards(c.ctx, peer, write.Shards, ranges, write.Buffers))
 	}
 	member := pack.Member{
-		Key:    fmt.Appendf(nil, "key %d", len(c.contents)),
-		Extent: shard.Extent{Volume: sourceVolume, Block: c.nextBlock, Length: int64(len(content)), Shape: shape, Digest: shard.ComputeRowDigest(chunks)},
+		Key: fmt.Appendf(nil, "key %d", len(c.contents)),
+		Extent: shard.Extent{
+			Volume: sourceVolume,
+			Block:  c.nextBlock,
+			Length: int64(len(content)),
+			Shape:  shape,
+			Digest: shard.ComputeRowDigest(chunks),
+		},
 	}
 	c.nextBlock += shape.ChunkBlocks
 	c.contents[string(member.Key)] = content
@@ -141,8 +173,14 @@ func (c *testCluster) newRequest(members []pack.Member) pack.Request {
 	require.NoError(c.t, err)
 	c.volumeCount++
 	request := pack.Request{
-		Code: code, ChunkSize: chunkSize, Members: members, Sources: map[shard.VolumeID][]storage.Location{},
-		Targets: c.locateShards(shard.NewVolumeID(1, c.volumeCount).SetPackedFlag()), Blocks: shard.Range{Start: 7, Count: index.Shape.ChunkBlocks},
+		Code:      code,
+		ChunkSize: chunkSize,
+		Members:   members,
+		Sources:   map[shard.VolumeID][]storage.Location{},
+		Targets: c.locateShards(
+			shard.NewVolumeID(1, c.volumeCount).SetPackedFlag(),
+		),
+		Blocks: shard.Range{Start: 7, Count: index.Shape.ChunkBlocks},
 	}
 	for _, member := range members {
 		request.Sources[member.Extent.Volume] = c.locateShards(member.Extent.Volume)
@@ -165,7 +203,8 @@ func (c *testCluster) moveMembers(members []pack.Member) (moved []pack.Member) {
 	return moved
 }
 
-// verifyCopies reads each copy directly and without the first three data slots, and compares the row's index with the result.
+// verifyCopies reads each copy directly and without the first three data slots, and compares the row's index with the
+// result.
 func (c *testCluster) verifyCopies(request pack.Request, result pack.Result) (moved []pack.Member) {
 	c.t.Helper()
 	var extents []shard.Extent
@@ -186,7 +225,15 @@ func (c *testCluster) verifyCopies(request pack.Request, result pack.Result) (mo
 		}
 	}
 	first := extents[0]
-	data, digest, err := pack.StoredRow{Sources: request.Targets, Block: first.Block, Shape: first.Shape}.ReadPrefix(c.ctx, c.client, first.Shape.GetCapacity())
+	data, digest, err := pack.StoredRow{
+		Sources: request.Targets,
+		Block:   first.Block,
+		Shape:   first.Shape,
+	}.ReadPrefix(
+		c.ctx,
+		c.client,
+		first.Shape.GetCapacity(),
+	)
 	require.NoError(c.t, err)
 	index, err := shard.ParseRowIndex(data, first.Volume, first.Block)
 	require.NoError(c.t, err)

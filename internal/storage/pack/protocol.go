@@ -1,5 +1,6 @@
 // Package pack is the builder of moved rows. A storage node reads the members of a row, verifies them, and writes
-// them to a packed volume behind an index. It changes no metadata, so a call that is late or repeated leaves only garbage.
+// them to a packed volume behind an index. It changes no metadata, so a call that is late or repeated leaves only
+// garbage.
 package pack
 
 import (
@@ -82,11 +83,20 @@ type Result struct {
 //
 // After an error the blocks must not be used again. Its kind is shard.ErrSealed or shard.ErrReused if a target
 // refuses the volume, and errkind.NoSpace if one is too full for request.SpaceUse.
-func BuildRow(ctx context.Context, client *rpc.Client, builder topology.Peer, request Request) (result Result, err error) {
-	err = client.Health.RunWhileReachable(qos.WithClass(ctx, qos.ClassControl), builder, func(ctx context.Context) (err error) {
-		result, err = buildMethod.Call(ctx, client, builder, request)
-		return err
-	})
+func BuildRow(
+	ctx context.Context,
+	client *rpc.Client,
+	builder topology.Peer,
+	request Request,
+) (result Result, err error) {
+	err = client.Health.RunWhileReachable(
+		qos.WithClass(ctx, qos.ClassControl),
+		builder,
+		func(ctx context.Context) (err error) {
+			result, err = buildMethod.Call(ctx, client, builder, request)
+			return err
+		},
+	)
 	if err != nil {
 		return Result{}, err
 	}
@@ -98,14 +108,24 @@ func (request Request) validate() error {
 		return err
 	}
 	if len(request.Members) > MaxMemberCount || request.SpaceUse >= shard.SpaceUseCount {
-		return errkind.Invalid.Errorf("a row needs at most %d members and a known space use, got %d members and use %d", MaxMemberCount, len(request.Members), request.SpaceUse)
+		return errkind.Invalid.Errorf(
+			"a row needs at most %d members and a known space use, got %d members and use %d",
+			MaxMemberCount,
+			len(request.Members),
+			request.SpaceUse,
+		)
 	}
 	index, err := PlanRow(request.Members, request.Code.DataSlots, request.ChunkSize)
 	if err != nil {
 		return err
 	}
 	if chunkBlocks := index.Shape.ChunkBlocks; chunkBlocks > min(request.Blocks.Count, maxChunkBlocks) {
-		return errkind.Invalid.Errorf("the row has chunks of %d blocks; %d are reserved, and the maximum is %d", chunkBlocks, request.Blocks.Count, maxChunkBlocks)
+		return errkind.Invalid.Errorf(
+			"the row has chunks of %d blocks; %d are reserved, and the maximum is %d",
+			chunkBlocks,
+			request.Blocks.Count,
+			maxChunkBlocks,
+		)
 	}
 	for _, member := range request.Members {
 		extent := member.Extent
@@ -113,8 +133,15 @@ func (request Request) validate() error {
 			return errkind.Invalid.Errorf("the request has no sources of volume %s", extent.Volume)
 		}
 		shape := extent.GetShape(request.Code.DataSlots)
-		if shape.UsedSlots > request.Code.DataSlots || shape.ChunkBlocks > maxChunkBlocks || extent.Offset < 0 || extent.Offset+extent.Length > shape.GetCapacity() {
-			return errkind.Invalid.Errorf("%d bytes at offset %d are impossible in a row of %d chunks of %d blocks", extent.Length, extent.Offset, shape.UsedSlots, shape.ChunkBlocks)
+		if shape.UsedSlots > request.Code.DataSlots || shape.ChunkBlocks > maxChunkBlocks || extent.Offset < 0 ||
+			extent.Offset+extent.Length > shape.GetCapacity() {
+			return errkind.Invalid.Errorf(
+				"%d bytes at offset %d are impossible in a row of %d chunks of %d blocks",
+				extent.Length,
+				extent.Offset,
+				shape.UsedSlots,
+				shape.ChunkBlocks,
+			)
 		}
 	}
 	return request.validateTargets()
@@ -128,9 +155,13 @@ func (request Request) validateTargets() error {
 	}
 	for _, profile := range request.Code.ListProfiles() {
 		expectedRoles := request.Code.ListRoles(profile)
-		if len(expectedRoles) == len(request.Targets) && !slices.ContainsFunc(expectedRoles, func(role erasure.Role) bool { return !roles[role] }) {
+		if len(expectedRoles) == len(request.Targets) &&
+			!slices.ContainsFunc(expectedRoles, func(role erasure.Role) bool { return !roles[role] }) {
 			return nil
 		}
 	}
-	return errkind.Invalid.Errorf("the %d targets are not the shards of one volume under one profile", len(request.Targets))
+	return errkind.Invalid.Errorf(
+		"the %d targets are not the shards of one volume under one profile",
+		len(request.Targets),
+	)
 }

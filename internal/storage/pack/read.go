@@ -55,7 +55,10 @@ func newMemberRead(extent shard.Extent, dataSlots int, sources []storage.Locatio
 	for slot := start / chunkSize; slot*chunkSize < end; slot++ {
 		firstBlock := max(start-slot*chunkSize, 0) / shard.BlockSize
 		endBlock := shard.CountCoveringBlocks(min(end-slot*chunkSize, chunkSize))
-		read.segments = append(read.segments, segment{slot: int(slot), blocks: shard.Range{Start: extent.Block + firstBlock, Count: endBlock - firstBlock}})
+		read.segments = append(
+			read.segments,
+			segment{slot: int(slot), blocks: shard.Range{Start: extent.Block + firstBlock, Count: endBlock - firstBlock}},
+		)
 	}
 	return read
 }
@@ -99,8 +102,8 @@ func (read *memberRead) isVerified() bool {
 	}
 }
 
-// readMembers first reads each shard's segments together. Only a member that this leaves unverified is read by itself, and decoded.
-// The parts of reads are valid until release is called.
+// readMembers first reads each shard's segments together. Only a member that this leaves unverified is read by itself,
+// and decoded. The parts of reads are valid until release is called.
 func readMembers(ctx context.Context, client *shardclient.Client, dataSlots int, reads []*memberRead) (release func()) {
 	batches := planBatches(reads)
 	runConcurrently(batches, func(planned *batch) { planned.readSegments(ctx, client) })
@@ -149,7 +152,8 @@ func (read *memberRead) decodeExtent(ctx context.Context, client *shardclient.Cl
 	read.parts = read.decoded.Parts
 }
 
-// verifySuspectCopies attributes the failure of a batch to the member, because a decode reads no parity if the data shard is intact.
+// verifySuspectCopies attributes the failure of a batch to the member, because a decode reads no parity if the data
+// shard is intact.
 func (read *memberRead) verifySuspectCopies(ctx context.Context, client *shardclient.Client) {
 	for _, part := range read.segments {
 		if part.suspectCopy == nil {
@@ -164,7 +168,13 @@ func (read *memberRead) verifySuspectCopies(ctx context.Context, client *shardcl
 }
 
 // readCopy reads the blocks of the data shard role from source. The caller releases the buffer, also after an error.
-func readCopy(ctx context.Context, client *shardclient.Client, source storage.Location, role erasure.Role, ranges shard.Ranges) (shard.Buffer, error) {
+func readCopy(
+	ctx context.Context,
+	client *shardclient.Client,
+	source storage.Location,
+	role erasure.Role,
+	ranges shard.Ranges,
+) (shard.Buffer, error) {
 	buffer, err := client.ReadShard(ctx, source, ranges)
 	if err == nil {
 		err = buffer.VerifyDataTags(source.Shard.Volume, role, ranges)
@@ -199,7 +209,11 @@ func planBatches(reads []*memberRead) (batches []*batch) {
 		}
 	}
 	slices.SortFunc(entries, func(a, b entry) int {
-		return cmp.Or(cmp.Compare(a.extent.Volume, b.extent.Volume), cmp.Compare(a.slot, b.slot), cmp.Compare(a.blocks.Start, b.blocks.Start))
+		return cmp.Or(
+			cmp.Compare(a.extent.Volume, b.extent.Volume),
+			cmp.Compare(a.slot, b.slot),
+			cmp.Compare(a.blocks.Start, b.blocks.Start),
+		)
 	})
 	var current *batch
 	for index, next := range entries {
@@ -219,14 +233,22 @@ func (planned *batch) addSegment(next *segment, usedSlots int) {
 	if len(planned.ranges) > 0 {
 		overlapBlocks = max(0, planned.ranges[len(planned.ranges)-1].GetEnd()-next.blocks.Start)
 	}
-	planned.segments, planned.positions = append(planned.segments, next), append(planned.positions, int(planned.blockCount-overlapBlocks))
-	planned.ranges = planned.ranges.AppendRange(shard.Range{Start: next.blocks.Start + overlapBlocks, Count: next.blocks.Count - overlapBlocks})
+	planned.segments, planned.positions = append(
+		planned.segments,
+		next,
+	), append(
+		planned.positions,
+		int(planned.blockCount-overlapBlocks),
+	)
+	planned.ranges = planned.ranges.AppendRange(
+		shard.Range{Start: next.blocks.Start + overlapBlocks, Count: next.blocks.Count - overlapBlocks},
+	)
 	planned.blockCount += max(0, next.blocks.Count-overlapBlocks)
 	planned.maxUsedSlots = max(planned.maxUsedSlots, usedSlots)
 }
 
-// listCopies returns the shards on nodes that are up whose blocks equal the data slot's. Each parity of a row with one used
-// slot is such a copy, so staged rows are read from four nodes instead of one.
+// listCopies returns the shards on nodes that are up whose blocks equal the data slot's. Each parity of a row with one
+// used slot is such a copy, so staged rows are read from four nodes instead of one.
 func (planned *batch) listCopies() []storage.Location {
 	expected := planned.role.GetCoefficients(planned.maxUsedSlots)
 	return slices.DeleteFunc(slices.Clone(planned.sources), func(source storage.Location) bool {
@@ -234,7 +256,8 @@ func (planned *batch) listCopies() []storage.Location {
 	})
 }
 
-// readSegments leaves the payloads nil after any failure, which decodeExtent then meets again and attributes to a member.
+// readSegments leaves the payloads nil after any failure, which decodeExtent then meets again and attributes to a
+// member.
 func (planned *batch) readSegments(ctx context.Context, client *shardclient.Client) {
 	copies := planned.listCopies()
 	if len(copies) == 0 {

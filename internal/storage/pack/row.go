@@ -16,7 +16,13 @@ type memberCopy struct {
 }
 
 // assembleRow returns the data chunks of the row at block of volume, without tags. The caller releases them.
-func assembleRow(copies []memberCopy, dataSlots int, chunkSize int64, volume shard.VolumeID, block int64) (shard.RowIndex, []shard.Buffer, error) {
+func assembleRow(
+	copies []memberCopy,
+	dataSlots int,
+	chunkSize int64,
+	volume shard.VolumeID,
+	block int64,
+) (shard.RowIndex, []shard.Buffer, error) {
 	members := make([]Member, len(copies))
 	for position, copied := range copies {
 		members[position] = copied.Member
@@ -52,7 +58,8 @@ func fillChunks(shape shard.RowShape, parts [][]byte) []shard.Buffer {
 
 // requireNoFalseIndex keeps the invariant on which a restore relies: in data slot 0 of a packed volume, a block that
 // starts like an index of its own address is the first of a row. Without it, an interrupted write or punch could expose
-// an index that a client has put into its object. Such bytes match one address, so another attempt at other blocks succeeds.
+// an index that a client has put into its object. Such bytes match one address, so another attempt at other blocks
+// succeeds.
 func requireNoFalseIndex(firstChunk shard.Buffer, volume shard.VolumeID, block int64) error {
 	for position := 1; position < firstChunk.CountBlocks(); position++ {
 		if shard.HasRowIndexPrefix(firstChunk.GetBlock(position), volume, block+int64(position)) {

@@ -17,11 +17,20 @@ type StoredRow struct {
 	Shape   shard.RowShape
 }
 
-// ReadPrefix returns at least the first byteCount bytes of the row, verified by their tags, and decoded where necessary.
-// The digest is that of the row if byteCount is its capacity.
-func (row StoredRow) ReadPrefix(ctx context.Context, client *shardclient.Client, byteCount int64) (data []byte, digest shard.RowDigest, err error) {
+// ReadPrefix returns at least the first byteCount bytes of the row, verified by their tags, and decoded where
+// necessary. The digest is that of the row if byteCount is its capacity.
+func (row StoredRow) ReadPrefix(
+	ctx context.Context,
+	client *shardclient.Client,
+	byteCount int64,
+) (data []byte, digest shard.RowDigest, err error) {
 	if row.Shape.ChunkBlocks > maxChunkBlocks {
-		return nil, nil, errkind.Corrupt.Errorf("the row at block %d has chunks of %d blocks, and the maximum is %d", row.Block, row.Shape.ChunkBlocks, maxChunkBlocks)
+		return nil, nil, errkind.Corrupt.Errorf(
+			"the row at block %d has chunks of %d blocks, and the maximum is %d",
+			row.Block,
+			row.Shape.ChunkBlocks,
+			maxChunkBlocks,
+		)
 	}
 	request := shardclient.DataRequest{
 		Sources: row.Sources, UsedSlots: row.Shape.UsedSlots, ReportCorrupt: func(shard.ID) {},
@@ -57,8 +66,16 @@ func (member Member) MatchesBytes(data []byte, dataSlots int) bool {
 	parts := [][]byte{data}
 	if extent.IsMoved() {
 		// The digest covers the row's index too, which follows from its only member.
-		entry := shard.Member{Key: member.Key, Offset: extent.Offset, Length: extent.Length, Checksum: shard.ComputeMemberChecksum(data)}
-		parts = [][]byte{shard.RowIndex{Shape: extent.Shape, Members: []shard.Member{entry}}.Encode(extent.Volume, extent.Block), data}
+		entry := shard.Member{
+			Key:      member.Key,
+			Offset:   extent.Offset,
+			Length:   extent.Length,
+			Checksum: shard.ComputeMemberChecksum(data),
+		}
+		parts = [][]byte{
+			shard.RowIndex{Shape: extent.Shape, Members: []shard.Member{entry}}.Encode(extent.Volume, extent.Block),
+			data,
+		}
 	}
 	chunks := fillChunks(extent.GetShape(dataSlots), parts)
 	defer shard.ReleaseBuffers(chunks...)

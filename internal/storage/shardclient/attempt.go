@@ -15,7 +15,8 @@ import (
 	"restripe/internal/storage"
 )
 
-// Timeouts of a client read that receives nothing from its node. A throttled read has none: its duration depends on the cap.
+// Timeouts of a client read that receives nothing from its node. A throttled read has none: its duration depends on the
+// cap.
 const (
 	readTimeout     = 15 * time.Second
 	downReadTimeout = time.Second
@@ -67,7 +68,12 @@ type fetchResult struct {
 	err        error
 }
 
-func (job *reconstruction) runAttempt(ctx context.Context, ranges shard.Ranges, position int, excluded exclusions) error {
+func (job *reconstruction) runAttempt(
+	ctx context.Context,
+	ranges shard.Ranges,
+	position int,
+	excluded exclusions,
+) error {
 	current := &attempt{
 		reconstruction: job, Arena: shard.Arena{BlockCount: ranges.CountBlocks()},
 		ranges: ranges, position: position, excluded: excluded, results: make(chan fetchResult),
@@ -75,7 +81,11 @@ func (job *reconstruction) runAttempt(ctx context.Context, ranges shard.Ranges, 
 	if job.builder == nil {
 		leaveWindow, err := current.enterCongestionWindow(ctx)
 		if err != nil {
-			return errkind.Unavailable.Errorf("wait for a congested link to read volume %s: %w", job.sources[0].Shard.Volume, err)
+			return errkind.Unavailable.Errorf(
+				"wait for a congested link to read volume %s: %w",
+				job.sources[0].Shard.Volume,
+				err,
+			)
 		}
 		defer leaveWindow()
 	}
@@ -154,13 +164,20 @@ func (current *attempt) ensurePlan(ctx context.Context) error {
 	if err := current.findBrokenLink(current.excluded); err != nil && current.waitsForSources {
 		return err
 	}
-	plan, err := current.findPlan(current.isTrusted, func(source storage.Location) bool { return !source.IsDown }, func(storage.Location) bool { return true })
+	plan, err := current.findPlan(
+		current.isTrusted,
+		func(source storage.Location) bool { return !source.IsDown },
+		func(storage.Location) bool { return true },
+	)
 	if err != nil {
 		return err
 	}
 	plan = current.avoidSlowSources(plan)
 	if current.isAmplifying(plan) && current.builder == nil {
-		if direct, err := current.findPlan(func(source storage.Location) bool { return !current.isCauseOfDelay(source) }); err == nil && !current.isAmplifying(direct) {
+		if direct, err := current.findPlan(
+			func(source storage.Location) bool { return !current.isCauseOfDelay(source) },
+		); err == nil &&
+			!current.isAmplifying(direct) {
 			plan = direct
 		}
 	}
@@ -189,7 +206,9 @@ func (current *attempt) dropUnreachableSources(ctx context.Context) bool {
 	if len(unreachable) == 0 {
 		return false
 	}
-	if _, err := current.findPlan(func(source storage.Location) bool { return !slices.Contains(unreachable, source) }); err == nil {
+	if _, err := current.findPlan(
+		func(source storage.Location) bool { return !slices.Contains(unreachable, source) },
+	); err == nil {
 		return false
 	}
 	for _, source := range unreachable {
@@ -200,9 +219,9 @@ func (current *attempt) dropUnreachableSources(ctx context.Context) bool {
 
 // addHedge adds a plan without the late inputs, if there is one. A node that counts as down may answer it.
 //
-// A late input may be waiting for the reader's own link, and a plan that multiplies the bytes would then make more inputs
-// late. So such a plan needs a node that is the cause, or an input that is overdue even for a busy reader.
-// On a congested link, that applies to every plan.
+// A late input may be waiting for the reader's own link, and a plan that multiplies the bytes would then make more
+// inputs late. So such a plan needs a node that is the cause, or an input that is overdue even for a busy reader. On a
+// congested link, that applies to every plan.
 func (current *attempt) addHedge(ctx context.Context) {
 	plan, err := current.findPlan(current.isTrusted, current.isResponsive, current.hasNoLateInput)
 	if err != nil {
@@ -256,14 +275,16 @@ func (current *attempt) isAmplifying(plan *candidatePlan) bool {
 
 // countDecodeBytes returns the decode memory that the attempt must acquire before it starts plan.
 func (current *attempt) countDecodeBytes(plan *candidatePlan) int64 {
-	if current.request.ComputeNode != storage.ReaderNode || current.decodeGrant.Pool != nil || !current.isAmplifying(plan) {
+	if current.request.ComputeNode != storage.ReaderNode || current.decodeGrant.Pool != nil ||
+		!current.isAmplifying(plan) {
 		return 0
 	}
 	return int64(len(plan.Inputs)) * shard.GetBufferSize(current.BlockCount)
 }
 
 func (current *attempt) releaseMemory() {
-	if current.ReleaseBuffers(); current.decodeGrant.Pool != nil {
+	current.ReleaseBuffers()
+	if current.decodeGrant.Pool != nil {
 		current.decodeGrant.ReleaseBytes()
 	}
 }
@@ -293,7 +314,10 @@ func (current *attempt) hasNoLateInput(source storage.Location) bool {
 }
 
 func (current *attempt) hasInputFrom(source storage.Location) bool {
-	return slices.ContainsFunc(current.fetches, func(input *fetch) bool { return input.source.Peer.ID == source.Peer.ID && input.buffer != nil })
+	return slices.ContainsFunc(
+		current.fetches,
+		func(input *fetch) bool { return input.source.Peer.ID == source.Peer.ID && input.buffer != nil },
+	)
 }
 
 func (current *attempt) isLate(input *fetch) bool {
@@ -317,14 +341,20 @@ func (current *attempt) startPlan(ctx context.Context, plan *candidatePlan) {
 	for index := range plan.Inputs {
 		plan.fetches = append(plan.fetches, current.startFetch(ctx, plan, index))
 	}
-	if !slices.ContainsFunc(current.plans, func(other *candidatePlan) bool { return slices.Equal(other.fetches, plan.fetches) }) {
+	if !slices.ContainsFunc(
+		current.plans,
+		func(other *candidatePlan) bool { return slices.Equal(other.fetches, plan.fetches) },
+	) {
 		current.plans = append(current.plans, plan)
 	}
 }
 
 // findFetch returns the fetch of terms that an earlier plan has started, or nil.
 func (current *attempt) findFetch(terms []storage.ShardTerm) *fetch {
-	if index := slices.IndexFunc(current.fetches, func(other *fetch) bool { return slices.Equal(other.terms, terms) }); index >= 0 {
+	if index := slices.IndexFunc(
+		current.fetches,
+		func(other *fetch) bool { return slices.Equal(other.terms, terms) },
+	); index >= 0 {
 		return current.fetches[index]
 	}
 	return nil
@@ -345,13 +375,17 @@ func (current *attempt) startFetch(ctx context.Context, plan *candidatePlan, inp
 	go func() {
 		buffer, unreadTags, err := current.fetchInput(ctx, input)
 		// Here the chunks of a row are verified in parallel, and while they are still in the CPU cache.
-		isVerified := err == nil && current.builder == nil && !current.isPayloadOnly && current.isTarget(source.Shard.Role) && current.verifyChunk(source.Shard.Role, buffer) == nil
+		isVerified := err == nil && current.builder == nil && !current.isPayloadOnly && current.isTarget(source.Shard.Role) &&
+			current.verifyChunk(source.Shard.Role, buffer) == nil
 		current.results <- fetchResult{input, buffer, unreadTags, isVerified, err}
 	}()
 	return input
 }
 
-func (current *attempt) fetchInput(ctx context.Context, input *fetch) (buffer shard.Buffer, unreadTags shard.TagSum, err error) {
+func (current *attempt) fetchInput(
+	ctx context.Context,
+	input *fetch,
+) (buffer shard.Buffer, unreadTags shard.TagSum, err error) {
 	source, terms := input.source, input.terms
 	readInput := func(ctx context.Context) (err error) {
 		if buffer, err = current.runSharedRead(ctx, input); buffer != nil || err != nil {
@@ -362,8 +396,12 @@ func (current *attempt) fetchInput(ctx context.Context, input *fetch) (buffer sh
 			return err
 		}
 		request := storage.ReadRequest{
-			Terms: terms, Ranges: current.ranges, Unread: current.digestCheck.getUnreadRanges(current.ranges), IsPayloadOnly: current.isPayloadOnly, Builder: current.builder,
-			Token: source.Token,
+			Terms:         terms,
+			Ranges:        current.ranges,
+			Unread:        current.digestCheck.getUnreadRanges(current.ranges),
+			IsPayloadOnly: current.isPayloadOnly,
+			Builder:       current.builder,
+			Token:         source.Token,
 		}
 		buffer, unreadTags, err = current.client.readWithUnreadTags(ctx, source.Peer, request)
 		return err
@@ -373,7 +411,8 @@ func (current *attempt) fetchInput(ctx context.Context, input *fetch) (buffer sh
 	case source.IsDown:
 		timeout = downReadTimeout
 	case current.waitsForSources:
-		if buffer = current.inputs.TakeInput(terms, current.ranges); buffer == nil {
+		buffer = current.inputs.TakeInput(terms, current.ranges)
+		if buffer == nil {
 			err = current.client.callUntilAnswered(ctx, source.Peer, readInput)
 		}
 		return buffer, unreadTags, err
@@ -381,7 +420,13 @@ func (current *attempt) fetchInput(ctx context.Context, input *fetch) (buffer sh
 		err = current.client.runWhileHealthy(ctx, source.Peer, readInput)
 		return buffer, unreadTags, err
 	}
-	err = current.client.runClientCall(ctx, source.Peer, current.client.readCounts.getCounter(source.Peer.ID, current.BlockCount), timeout, readInput)
+	err = current.client.runClientCall(
+		ctx,
+		source.Peer,
+		current.client.readCounts.getCounter(source.Peer.ID, current.BlockCount),
+		timeout,
+		readInput,
+	)
 	return buffer, unreadTags, err
 }
 

@@ -14,21 +14,41 @@ import (
 
 // SignRanges verifies blocks of a shard on its node and returns their linear signature. A checksum
 // failure has kind errkind.Corrupt.
-func (client *Client) SignRanges(ctx context.Context, location storage.Location, ranges shard.Ranges, seed uint64) (shard.Buffer, error) {
+func (client *Client) SignRanges(
+	ctx context.Context,
+	location storage.Location,
+	ranges shard.Ranges,
+	seed uint64,
+) (shard.Buffer, error) {
 	var signature shard.Buffer
-	err := client.runWhileHealthy(qos.WithClass(ctx, qos.ClassScrub), location.Peer, func(ctx context.Context) (err error) {
-		signature, err = storage.SignMethod.Call(ctx, client.rpc, location.Peer, storage.SignatureRequest{Shard: location.Shard, Ranges: ranges, Seed: seed})
-		return err
-	})
+	err := client.runWhileHealthy(
+		qos.WithClass(ctx, qos.ClassScrub),
+		location.Peer,
+		func(ctx context.Context) (err error) {
+			signature, err = storage.SignMethod.Call(
+				ctx,
+				client.rpc,
+				location.Peer,
+				storage.SignatureRequest{Shard: location.Shard, Ranges: ranges, Seed: seed},
+			)
+			return err
+		},
+	)
 	if err == nil && int64(len(signature)) != shard.GetBufferSize(1) {
 		err = errkind.Invalid.Errorf("the signature of shard %s has %d bytes", location.Shard, len(signature))
 	}
 	return signature, err
 }
 
-// AuditShard checks that a shard of a sealed volume holds the expected blocks, of which it may lack the optional ones, and
-// punches all others. It fails with errkind.Corrupt if some are absent. Unless the shard differs, it reads no file contents.
-func (client *Client) AuditShard(ctx context.Context, location storage.Location, expected shard.Ranges, optional ...shard.Range) error {
+// AuditShard checks that a shard of a sealed volume holds the expected blocks, of which it may lack the optional ones,
+// and punches all others. It fails with errkind.Corrupt if some are absent. Unless the shard differs, it reads no file
+// contents.
+func (client *Client) AuditShard(
+	ctx context.Context,
+	location storage.Location,
+	expected shard.Ranges,
+	optional ...shard.Range,
+) error {
 	allocated, err := client.trimShard(ctx, location, expected, true)
 	if err != nil {
 		return err
@@ -43,9 +63,18 @@ func (client *Client) TrimShard(ctx context.Context, location storage.Location, 
 }
 
 // trimShard returns the blocks that the shard held together with their checksum pages.
-func (client *Client) trimShard(ctx context.Context, location storage.Location, expected shard.Ranges, isBuilt bool) (allocated shard.Ranges, err error) {
+func (client *Client) trimShard(
+	ctx context.Context,
+	location storage.Location,
+	expected shard.Ranges,
+	isBuilt bool,
+) (allocated shard.Ranges, err error) {
 	report, err := storage.InspectMethod.Call(ctx, client.rpc, location.Peer, storage.InspectRequest{
-		Shard: location.Shard, ExpectedDigest: expected.ComputeDigest(), IsSealing: true, IsBuilt: isBuilt, RootLineage: storage.GetRootLineage(ctx),
+		Shard:          location.Shard,
+		ExpectedDigest: expected.ComputeDigest(),
+		IsSealing:      true,
+		IsBuilt:        isBuilt,
+		RootLineage:    storage.GetRootLineage(ctx),
 	})
 	if err != nil || report.IsAsExpected {
 		return expected, err
@@ -72,10 +101,19 @@ func (client *Client) ListAllocatedRanges(ctx context.Context, location storage.
 }
 
 func (client *Client) inspectAllocation(ctx context.Context, location storage.Location) (storage.InspectReport, error) {
-	return storage.InspectMethod.Call(ctx, client.rpc, location.Peer, storage.InspectRequest{Shard: location.Shard, ExpectedDigest: shard.Ranges{}.ComputeDigest()})
+	return storage.InspectMethod.Call(
+		ctx,
+		client.rpc,
+		location.Peer,
+		storage.InspectRequest{Shard: location.Shard, ExpectedDigest: shard.Ranges{}.ComputeDigest()},
+	)
 }
 
-func (client *Client) verifyHoles(ctx context.Context, location storage.Location, expected, allocated shard.Ranges) (err error) {
+func (client *Client) verifyHoles(
+	ctx context.Context,
+	location storage.Location,
+	expected, allocated shard.Ranges,
+) (err error) {
 	// A file system or a copy may store zero blocks as holes, so only the checksums can tell that a hole is a loss.
 	if holes := expected.SubtractRanges(allocated); len(holes) > 0 {
 		_, err = client.SignRanges(ctx, location, holes, 0)
@@ -89,13 +127,27 @@ func (client *Client) VerifySamples(ctx context.Context, location storage.Locati
 	if len(ranges) == 0 {
 		return nil
 	}
-	_, err := storage.SampleMethod.Call(ctx, client.rpc, location.Peer, storage.SampleRequest{Shard: location.Shard, Ranges: ranges})
+	_, err := storage.SampleMethod.Call(
+		ctx,
+		client.rpc,
+		location.Peer,
+		storage.SampleRequest{Shard: location.Shard, Ranges: ranges},
+	)
 	return err
 }
 
 // ListUnwrittenRanges returns the blocks of ranges that have no checksum, whether or not they are allocated.
-func (client *Client) ListUnwrittenRanges(ctx context.Context, location storage.Location, ranges shard.Ranges) (shard.Ranges, error) {
-	return storage.ListUnwrittenMethod.Call(ctx, client.rpc, location.Peer, storage.ListUnwrittenRequest{Shard: location.Shard, Ranges: ranges})
+func (client *Client) ListUnwrittenRanges(
+	ctx context.Context,
+	location storage.Location,
+	ranges shard.Ranges,
+) (shard.Ranges, error) {
+	return storage.ListUnwrittenMethod.Call(
+		ctx,
+		client.rpc,
+		location.Peer,
+		storage.ListUnwrittenRequest{Shard: location.Shard, Ranges: ranges},
+	)
 }
 
 // ForeignBlocks are blocks of a data shard that pass their checksums, but do not hold the bytes of their extent.
@@ -104,9 +156,14 @@ type ForeignBlocks struct {
 	Blocks   shard.Ranges
 }
 
-// FindForeignBlocks reads and verifies a whole extent, and compares it with each data shard among sources that is not down.
-// The other sources have just decoded all blocks that it returns.
-func (client *Client) FindForeignBlocks(ctx context.Context, extent shard.Extent, dataSlots int, sources []storage.Location) (found []ForeignBlocks, err error) {
+// FindForeignBlocks reads and verifies a whole extent, and compares it with each data shard among sources that is not
+// down. The other sources have just decoded all blocks that it returns.
+func (client *Client) FindForeignBlocks(
+	ctx context.Context,
+	extent shard.Extent,
+	dataSlots int,
+	sources []storage.Location,
+) (found []ForeignBlocks, err error) {
 	request := ExtentRequest{
 		Extent: extent, End: extent.Length, DataSlots: dataSlots, ReportCorrupt: func(shard.ID) {},
 		Sources: slices.DeleteFunc(slices.Clone(sources), func(source storage.Location) bool { return source.IsDown }),
@@ -135,8 +192,15 @@ func (client *Client) FindForeignBlocks(ctx context.Context, extent shard.Extent
 	return found, nil
 }
 
-// compareBlocks returns the blocks of read in which source differs from verified, the bytes from rowOffset on of the row.
-func (client *Client) compareBlocks(ctx context.Context, source storage.Location, read DataRequest, rowOffset int64, verified []byte) (differing shard.Ranges, err error) {
+// compareBlocks returns the blocks of read in which source differs from verified, the bytes from rowOffset on of the
+// row.
+func (client *Client) compareBlocks(
+	ctx context.Context,
+	source storage.Location,
+	read DataRequest,
+	rowOffset int64,
+	verified []byte,
+) (differing shard.Ranges, err error) {
 	slot := int64(source.Shard.Role.Index)
 	read.Sources, read.Slots = []storage.Location{source}, []int{int(slot)}
 	chunks, err := client.readSlots(ctx, read, verification{})

@@ -270,7 +270,13 @@ func TestBuildReportsFailedTarget(t *testing.T) {
 
 // buildWithCrash cuts the power of a node at one of its file system calls, and retries the build if it fails.
 // It reports whether the node made that many calls.
-func buildWithCrash(volume *storagetest.Volume, targets []shard.ID, nodeIndex int, callIndex int64, crashDisk func(*memfs.FileSystem)) bool {
+func buildWithCrash(
+	volume *storagetest.Volume,
+	targets []shard.ID,
+	nodeIndex int,
+	callIndex int64,
+	crashDisk func(*memfs.FileSystem),
+) bool {
 	var callCount atomic.Int64
 	disk := volume.Nodes[nodeIndex].Disk
 	disk.SetInjector(func(memfs.Operation, string) error {
@@ -308,7 +314,8 @@ func TestCrashAtEveryCallOfBuild(t *testing.T) {
 				}
 				for _, crashDisk := range crashModes {
 					layout, pending := volume.PlanLayout(profile)
-					if hasCrashed = buildWithCrash(volume, pending, nodeIndex, callIndex, crashDisk); hasCrashed {
+					hasCrashed = buildWithCrash(volume, pending, nodeIndex, callIndex, crashDisk)
+					if hasCrashed {
 						crashCount++
 					}
 					volume.RequireDurable(slices.Concat(pending, volume.ListShardsOn(nodeIndex)))
@@ -374,7 +381,9 @@ func sumConversionTraffic(volume *storagetest.Volume) (total volumemeta.Traffic)
 	for _, node := range volume.Nodes {
 		readBytes, writtenBytes := node.Store.GetByteCounts(qos.ClassConversion)
 		_, receivedBytes := node.Meter.GetByteCounts(qos.ClassConversion)
-		total = total.AddTraffic(volumemeta.Traffic{DiskReadBytes: readBytes, DiskWriteBytes: writtenBytes, NetworkBytes: receivedBytes})
+		total = total.AddTraffic(
+			volumemeta.Traffic{DiskReadBytes: readBytes, DiskWriteBytes: writtenBytes, NetworkBytes: receivedBytes},
+		)
 	}
 	return total
 }
@@ -398,7 +407,9 @@ func TestConversionOfMixedUsedSlotCountsIsWithinStatedBound(t *testing.T) {
 			} {
 				var minimum volumemeta.Traffic
 				for _, row := range volume.Rows {
-					minimum = minimum.AddTraffic(volumemeta.NewTraffic(volume.Code.GetConversionCost(from, to, len(row.Chunks)), row.Blocks.Count))
+					minimum = minimum.AddTraffic(
+						volumemeta.NewTraffic(volume.Code.GetConversionCost(from, to, len(row.Chunks)), row.Blocks.Count),
+					)
 				}
 				before := sumConversionTraffic(volume)
 				convertLayout(volume, to, false)

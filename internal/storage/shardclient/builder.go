@@ -38,7 +38,11 @@ func NewBuilder(rpcClient *rpc.Client, local LocalNode, inputs *inputcache.Cache
 }
 
 // BuildBatch builds one batch of a job, and counts its transfers in progress.
-func (builder *Builder) BuildBatch(ctx context.Context, request storage.BatchRequest, progress *build.Progress) build.Report {
+func (builder *Builder) BuildBatch(
+	ctx context.Context,
+	request storage.BatchRequest,
+	progress *build.Progress,
+) build.Report {
 	batch, err := builder.newExecutor(request.BuildLayout, request.Class)
 	if err != nil {
 		return build.Report{Failure: errkind.EncodeError(err)}

@@ -1,9 +1,9 @@
 // Package shardclient calls storage nodes. Client reads, writes and audits shards, and Builder computes the rows of a
 // conversion or a repair on a node.
 //
-// Direct reads, degraded reads and builds are all one reconstruction: it plans from the sources that answer, adds a plan
-// when an input fails or is late, and delivers the first plan that has all inputs. No byte is returned or stored before
-// it has been verified, and an absent block is an erasure, never zeros.
+// Direct reads, degraded reads and builds are all one reconstruction: it plans from the sources that answer, adds a
+// plan when an input fails or is late, and delivers the first plan that has all inputs. No byte is returned or stored
+// before it has been verified, and an absent block is an erasure, never zeros.
 package shardclient
 
 import (
@@ -58,23 +58,45 @@ func New(client *rpc.Client) *Client { return NewCaching(client, 0) }
 // NewCaching is New with cacheBytes of memory for the packed extents that are read repeatedly.
 func NewCaching(client *rpc.Client, cacheBytes int64) *Client {
 	return &Client{
-		rpc: client, congestion: newCongestionWindows(client.CountSlowArrivals),
-		decodeMemory: budget.NewSizeClassPool(decodeMemoryBytes), memberMemory: budget.NewSizeClassPool(memberMemoryBytes), cache: newExtentCache(cacheBytes),
+		rpc:        client,
+		congestion: newCongestionWindows(client.CountSlowArrivals),
+		decodeMemory: budget.NewSizeClassPool(
+			decodeMemoryBytes,
+		),
+		memberMemory: budget.NewSizeClassPool(memberMemoryBytes),
+		cache:        newExtentCache(cacheBytes),
 	}
 }
 
 // WriteShards durably stores one buffer in each of shards, which are all on peer.
-func (client *Client) WriteShards(ctx context.Context, peer topology.Peer, shards []shard.ID, ranges shard.Ranges, buffers []shard.Buffer) error {
+func (client *Client) WriteShards(
+	ctx context.Context,
+	peer topology.Peer,
+	shards []shard.ID,
+	ranges shard.Ranges,
+	buffers []shard.Buffer,
+) error {
 	return client.sendWrite(ctx, peer, storage.NodeWrite{Shards: shards, Buffers: buffers}, ranges)
 }
 
 // sendWrite is WriteShards with a generation.
-func (client *Client) sendWrite(ctx context.Context, peer topology.Peer, write storage.NodeWrite, ranges shard.Ranges) error {
+func (client *Client) sendWrite(
+	ctx context.Context,
+	peer topology.Peer,
+	write storage.NodeWrite,
+	ranges shard.Ranges,
+) error {
 	shards, buffers := write.Shards, write.Buffers
 	// The node splits the payload by ranges, so a buffer of another size would shift the parity after it undetected.
 	expectedSize := shard.GetBufferSize(ranges.CountBlocks())
-	if len(buffers) != len(shards) || slices.ContainsFunc(buffers, func(buffer shard.Buffer) bool { return int64(len(buffer)) != expectedSize }) {
-		return errkind.Invalid.Errorf("a write of %d shards needs as many buffers of %d bytes each, got %d buffers", len(shards), expectedSize, len(buffers))
+	if len(buffers) != len(shards) ||
+		slices.ContainsFunc(buffers, func(buffer shard.Buffer) bool { return int64(len(buffer)) != expectedSize }) {
+		return errkind.Invalid.Errorf(
+			"a write of %d shards needs as many buffers of %d bytes each, got %d buffers",
+			len(shards),
+			expectedSize,
+			len(buffers),
+		)
 	}
 	request := storage.WriteRequest{
 		Ranges: ranges, Builder: client.builder, SpaceUse: shard.GetSpaceUse(ctx),
@@ -98,14 +120,26 @@ func (client *Client) isLocal(peer topology.Peer) bool {
 	return client.local != nil && client.local.GetNodeID() == peer.ID
 }
 
-func (client *Client) writeOutputs(ctx context.Context, peer topology.Peer, request storage.WriteRequest, values []shard.Buffer) error {
+func (client *Client) writeOutputs(
+	ctx context.Context,
+	peer topology.Peer,
+	request storage.WriteRequest,
+	values []shard.Buffer,
+) error {
 	if client.isLocal(peer) {
 		owner := &shard.Arena{BlockCount: request.Ranges.CountBlocks()}
 		defer owner.ReleaseBuffers()
 		return client.local.WriteOutputs(ctx, owner, request, values)
 	}
 	return rpc.RepeatIfStale(func() error {
-		report, err := storage.WriteMethod.CallStream(ctx, client.rpc, peer, request, rpc.NewPayload(shard.GetByteSlices(values)...), nil)
+		report, err := storage.WriteMethod.CallStream(
+			ctx,
+			client.rpc,
+			peer,
+			request,
+			rpc.NewPayload(shard.GetByteSlices(values)...),
+			nil,
+		)
 		if err != nil {
 			return err
 		}
@@ -114,13 +148,21 @@ func (client *Client) writeOutputs(ctx context.Context, peer topology.Peer, requ
 }
 
 // readCombination returns a buffer that the caller owns.
-func (client *Client) readCombination(ctx context.Context, peer topology.Peer, request storage.ReadRequest) (shard.Buffer, error) {
+func (client *Client) readCombination(
+	ctx context.Context,
+	peer topology.Peer,
+	request storage.ReadRequest,
+) (shard.Buffer, error) {
 	sum, _, err := client.readWithUnreadTags(ctx, peer, request)
 	return sum, err
 }
 
 // readWithUnreadTags is readCombination that also returns SourceReport.UnreadTags.
-func (client *Client) readWithUnreadTags(ctx context.Context, peer topology.Peer, request storage.ReadRequest) (sum shard.Buffer, unreadTags shard.TagSum, err error) {
+func (client *Client) readWithUnreadTags(
+	ctx context.Context,
+	peer topology.Peer,
+	request storage.ReadRequest,
+) (sum shard.Buffer, unreadTags shard.TagSum, err error) {
 	owner := &shard.Arena{BlockCount: request.Ranges.CountBlocks()}
 	defer owner.ReleaseBuffers()
 	if client.isLocal(peer) {

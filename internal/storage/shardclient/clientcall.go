@@ -29,16 +29,34 @@ func (counts *successCounts) getCounter(node topology.NodeID, blockCount int64) 
 }
 
 // WriteClientShards is WriteShards for a client's row. timeout bounds the time without progress.
-func (client *Client) WriteClientShards(ctx context.Context, peer topology.Peer, write storage.NodeWrite, blocks shard.Range, timeout time.Duration) error {
-	return client.runClientCall(ctx, peer, client.writeCounts.getCounter(peer.ID, blocks.Count), timeout, func(ctx context.Context) error {
-		return client.sendWrite(ctx, peer, write, shard.Ranges{blocks})
-	})
+func (client *Client) WriteClientShards(
+	ctx context.Context,
+	peer topology.Peer,
+	write storage.NodeWrite,
+	blocks shard.Range,
+	timeout time.Duration,
+) error {
+	return client.runClientCall(
+		ctx,
+		peer,
+		client.writeCounts.getCounter(peer.ID, blocks.Count),
+		timeout,
+		func(ctx context.Context) error {
+			return client.sendWrite(ctx, peer, write, shard.Ranges{blocks})
+		},
+	)
 }
 
 // runClientCall cancels call once it has made no progress for timeout. It repeats a call that got no answer while peer
 // completed another of successCount, or while the payloads of any peer arrived slowly: a saturated link starves single
 // connections, and that says nothing about the node.
-func (client *Client) runClientCall(ctx context.Context, peer topology.Peer, successCount *atomic.Int64, timeout time.Duration, call func(context.Context) error) error {
+func (client *Client) runClientCall(
+	ctx context.Context,
+	peer topology.Peer,
+	successCount *atomic.Int64,
+	timeout time.Duration,
+	call func(context.Context) error,
+) error {
 	for {
 		initialCount, initialSlowCount := successCount.Load(), client.rpc.CountSlowArrivals()
 		callCtx, cancel := clock.WithProgressTimeout(ctx, timeout)

@@ -25,7 +25,8 @@ import (
 	"restripe/internal/storage/storagetest"
 )
 
-// segmentFilter runs before a proxy forwards byteCount bytes of one connection. If it returns false, the proxy resets that connection.
+// segmentFilter runs before a proxy forwards byteCount bytes of one connection. If it returns false, the proxy resets
+// that connection.
 type segmentFilter func(isAnswer bool, byteCount int) bool
 
 func startFilteringProxy(t *testing.T, peer topology.Peer, newFilter func() segmentFilter) topology.Peer {
@@ -68,7 +69,15 @@ func newProxiedRow(t *testing.T, newFilter func() segmentFilter) proxiedRow {
 }
 
 func (fixture proxiedRow) readFirstChunk() ([]shard.Buffer, error) {
-	return fixture.Client.ReadData(fixture.Context, shardclient.DataRequest{Sources: fixture.sources, Slots: []int{0}, UsedSlots: storagetest.DataSlots, Blocks: fixture.row.Blocks})
+	return fixture.Client.ReadData(
+		fixture.Context,
+		shardclient.DataRequest{
+			Sources:   fixture.sources,
+			Slots:     []int{0},
+			UsedSlots: storagetest.DataSlots,
+			Blocks:    fixture.row.Blocks,
+		},
+	)
 }
 
 func (fixture proxiedRow) requireFirstChunk() {
@@ -99,7 +108,16 @@ func TestCallsSucceedAfterRebootHasLeftHalfOpenConnections(t *testing.T) {
 	fixture.requireFirstChunk()
 	require.Positive(t, resetCount.Swap(0))
 	rebootHost()
-	require.NoError(t, fixture.Client.WriteShards(fixture.Context, peer, fixture.Shards[:1], shard.Ranges{fixture.row.Blocks}, fixture.row.Chunks[:1]))
+	require.NoError(
+		t,
+		fixture.Client.WriteShards(
+			fixture.Context,
+			peer,
+			fixture.Shards[:1],
+			shard.Ranges{fixture.row.Blocks},
+			fixture.row.Chunks[:1],
+		),
+	)
 	require.Positive(t, resetCount.Load())
 }
 
@@ -136,7 +154,10 @@ func TestStarvedConnectionDoesNotExcludeNodeThatServesOtherReads(t *testing.T) {
 	}
 	t.Parallel()
 	var hasStalled atomic.Bool
-	fixture := newProxiedRow(t, func() segmentFilter { return newStallFilter(t, func() bool { return !hasStalled.Swap(true) }) })
+	fixture := newProxiedRow(
+		t,
+		func() segmentFilter { return newStallFilter(t, func() bool { return !hasStalled.Swap(true) }) },
+	)
 	starvedResult := make(chan error, 1)
 	go func() {
 		_, err := fixture.readFirstChunk()
@@ -152,7 +173,10 @@ func TestReadFailsIfRequiredNodeCompletesNoRead(t *testing.T) {
 		t.Skip("slow")
 	}
 	t.Parallel()
-	_, err := newProxiedRow(t, func() segmentFilter { return newStallFilter(t, func() bool { return true }) }).readFirstChunk()
+	_, err := newProxiedRow(
+		t,
+		func() segmentFilter { return newStallFilter(t, func() bool { return true }) },
+	).readFirstChunk()
 	require.ErrorIs(t, err, errkind.Unavailable)
 }
 
@@ -160,7 +184,13 @@ const clientWriteTimeout = 8 * time.Second
 
 func (fixture proxiedRow) writeFirstChunk() error {
 	write := storage.NodeWrite{Shards: fixture.Shards[:1], Buffers: fixture.row.Chunks[:1]}
-	return fixture.Client.WriteClientShards(fixture.Context, fixture.sources[0].Peer, write, fixture.row.Blocks, clientWriteTimeout)
+	return fixture.Client.WriteClientShards(
+		fixture.Context,
+		fixture.sources[0].Peer,
+		write,
+		fixture.row.Blocks,
+		clientWriteTimeout,
+	)
 }
 
 // newRequestStallFilter is newStallFilter for the requests of a connection.
@@ -188,7 +218,10 @@ func TestStarvedWriteIsRepeatedIfNodeCompletesOtherWrites(t *testing.T) {
 	}
 	t.Parallel()
 	var hasStalled atomic.Bool
-	fixture := newProxiedRow(t, func() segmentFilter { return newRequestStallFilter(t, func() bool { return !hasStalled.Swap(true) }) })
+	fixture := newProxiedRow(
+		t,
+		func() segmentFilter { return newRequestStallFilter(t, func() bool { return !hasStalled.Swap(true) }) },
+	)
 	starvedResult := make(chan error, 1)
 	go func() { starvedResult <- fixture.writeFirstChunk() }()
 	require.Eventually(t, hasStalled.Load, time.Minute, time.Millisecond)
@@ -212,7 +245,11 @@ func startReaders(volume *storagetest.Volume, readerCount int, request shardclie
 	for range readerCount {
 		readers.Go(func() {
 			for volume.Context.Err() == nil {
-				if _, err := volume.Client.ReadData(volume.Context, request); volume.Context.Err() == nil && !assert.NoError(volume.T, err) {
+				if _, err := volume.Client.ReadData(
+					volume.Context,
+					request,
+				); volume.Context.Err() == nil &&
+					!assert.NoError(volume.T, err) {
 					return
 				}
 			}
@@ -234,10 +271,22 @@ func TestStarvedConnectionDoesNotExcludeNodeWhileOtherPayloadsArriveSlowly(t *te
 	}
 	t.Parallel()
 	var hasStalled atomic.Bool
-	fixture := newProxiedRow(t, func() segmentFilter { return newStallFilter(t, func() bool { return !hasStalled.Swap(true) }) })
+	fixture := newProxiedRow(
+		t,
+		func() segmentFilter { return newStallFilter(t, func() bool { return !hasStalled.Swap(true) }) },
+	)
 	slowSources := slices.Clone(fixture.sources[1:2])
 	slowSources[0].Peer = startFilteringProxy(t, slowSources[0].Peer, newSharedLink(t.Context(), 100<<10))
-	startReaders(fixture.Volume, 1, shardclient.DataRequest{Sources: slowSources, Slots: []int{1}, UsedSlots: storagetest.DataSlots, Blocks: fixture.row.Blocks})
+	startReaders(
+		fixture.Volume,
+		1,
+		shardclient.DataRequest{
+			Sources:   slowSources,
+			Slots:     []int{1},
+			UsedSlots: storagetest.DataSlots,
+			Blocks:    fixture.row.Blocks,
+		},
+	)
 	fixture.requireFirstChunk()
 }
 
@@ -248,14 +297,31 @@ func TestSaturatedLinkLimitsConcurrentReads(t *testing.T) {
 	t.Parallel()
 	const readerCount, sampleCount = 20, 100
 	volume := storagetest.NewVolume(t, erasure.Nested, storagetest.WideProfile)
-	row, sources, newFilter := volume.AppendFullRow(32), volume.LocateShards(volume.Shards[:storagetest.DataSlots]), newSharedLink(t.Context(), 3<<20)
+	row, sources, newFilter := volume.AppendFullRow(
+		32,
+	), volume.LocateShards(
+		volume.Shards[:storagetest.DataSlots],
+	), newSharedLink(
+		t.Context(),
+		3<<20,
+	)
 	for index, source := range sources {
 		sources[index].Peer = startFilteringProxy(t, source.Peer, newFilter)
 	}
-	startReaders(volume, readerCount, shardclient.DataRequest{Sources: sources, Slots: storagetest.ListIndexes(storagetest.DataSlots), UsedSlots: storagetest.DataSlots, Blocks: row.Blocks})
+	startReaders(
+		volume,
+		readerCount,
+		shardclient.DataRequest{
+			Sources:   sources,
+			Slots:     storagetest.ListIndexes(storagetest.DataSlots),
+			UsedSlots: storagetest.DataSlots,
+			Blocks:    row.Blocks,
+		},
+	)
 	require.Eventually(t, func() bool {
 		for range sampleCount {
-			if volume.Gateway.Client.CountRunningCalls(qos.ClassClient) > readerCount*storagetest.DataSlots/3 || clock.Sleep(t.Context(), 30*time.Millisecond) != nil {
+			if volume.Gateway.Client.CountRunningCalls(qos.ClassClient) > readerCount*storagetest.DataSlots/3 ||
+				clock.Sleep(t.Context(), 30*time.Millisecond) != nil {
 				return false
 			}
 		}
@@ -280,19 +346,32 @@ func TestSmallReadsDoNotQueueBehindLargeReadsOnCongestedLink(t *testing.T) {
 			return clock.Sleep(t.Context(), time.Duration(segmentDelay.Load()*int64(byteCount)>>14)) == nil
 		}
 	})
-	largeRequest := shardclient.DataRequest{Sources: slowSources, Slots: []int{0}, UsedSlots: storagetest.DataSlots, Blocks: row.Blocks}
+	largeRequest := shardclient.DataRequest{
+		Sources:   slowSources,
+		Slots:     []int{0},
+		UsedSlots: storagetest.DataSlots,
+		Blocks:    row.Blocks,
+	}
 	_, err := volume.Client.ReadData(volume.Context, largeRequest)
 	require.NoError(t, err)
 	segmentDelay.Store(int64(time.Second))
 	startReaders(volume, readerCount, largeRequest)
 	initialSlowCount := volume.Gateway.Client.CountSlowArrivals()
-	require.Eventually(t, func() bool { return volume.Gateway.Client.CountSlowArrivals() > initialSlowCount }, time.Minute, 10*time.Millisecond)
+	require.Eventually(
+		t,
+		func() bool { return volume.Gateway.Client.CountSlowArrivals() > initialSlowCount },
+		time.Minute,
+		10*time.Millisecond,
+	)
 
 	ctx, cancel := context.WithTimeout(volume.Context, 30*time.Second)
 	defer cancel()
 	for _, blockCount := range []int64{1, 4, 16, 64} {
 		_, err := volume.Client.ReadData(ctx, shardclient.DataRequest{
-			Sources: sources, Slots: []int{0}, UsedSlots: storagetest.DataSlots, Blocks: shard.Range{Start: row.Blocks.Start, Count: blockCount},
+			Sources:   sources,
+			Slots:     []int{0},
+			UsedSlots: storagetest.DataSlots,
+			Blocks:    shard.Range{Start: row.Blocks.Start, Count: blockCount},
 		})
 		require.NoError(t, err, "blockCount %d", blockCount)
 	}

@@ -16,7 +16,8 @@ const (
 )
 
 // congestionWindow limits the running attempts of client reads while the reader's own link is congested. TCP cannot do
-// that: each connection keeps at least one packet in flight, and thousands of them lose most packets. See journal/bugs/f61-saturated-link.md.
+// that: each connection keeps at least one packet in flight, and thousands of them lose most packets. See
+// journal/bugs/f61-saturated-link.md.
 type congestionWindow struct {
 	countSlowArrivals func() int64
 
@@ -140,8 +141,8 @@ func (current *attempt) hasMostlySlowInputs() bool {
 	return 2*slowCount > len(current.fetches)
 }
 
-// getOverdueDelay follows the actual latency while any size class finds the link congested. Otherwise an input that takes as long
-// as all others would be overdue, and its hedge would delay them further.
+// getOverdueDelay follows the actual latency while any size class finds the link congested. Otherwise an input that
+// takes as long as all others would be overdue, and its hedge would delay them further.
 func (current *attempt) getOverdueDelay() time.Duration {
 	latencies := &current.client.latencies
 	delay := latencies.getOverdueDelay(current.BlockCount)

@@ -21,7 +21,13 @@ func TestWrongParityIsRefusedAtWrite(t *testing.T) {
 	row, id := volume.AppendFullRow(2), volume.ListShardsOn(12)[0]
 	chunk := row.EncodeChunk(id.Role)
 	flipBit(chunk.GetBlock(1))
-	err := volume.Client.WriteShards(volume.Context, volume.GetNode(id).Peer, []shard.ID{id}, shard.Ranges{row.Blocks}, []shard.Buffer{chunk})
+	err := volume.Client.WriteShards(
+		volume.Context,
+		volume.GetNode(id).Peer,
+		[]shard.ID{id},
+		shard.Ranges{row.Blocks},
+		[]shard.Buffer{chunk},
+	)
 	require.ErrorIs(t, err, errkind.Corrupt)
 	volume.RequireDurable([]shard.ID{id})
 }
@@ -51,7 +57,12 @@ func TestWrongParityIsNotCopied(t *testing.T) {
 		require.NoError(t, err)
 		volume.RequireDurable(targets)
 		require.ElementsMatch(t, volume.ListShardsOn(13), report.CorruptSources)
-		_, err = volume.Client.SignRanges(volume.Context, volume.LocateShard(report.CorruptSources[0]), shard.Ranges{row.Blocks}, 1)
+		_, err = volume.Client.SignRanges(
+			volume.Context,
+			volume.LocateShard(report.CorruptSources[0]),
+			shard.Ranges{row.Blocks},
+			1,
+		)
 		require.ErrorIs(t, err, errkind.Corrupt)
 	})
 }
@@ -69,8 +80,16 @@ func TestRepairSkipsScatteredCorruptionWithoutBisectingIt(t *testing.T) {
 		volume.CorruptBlock(volume.ListShardsOn(3)[0], blockIndex)
 		expected = expected.AppendRange(shard.Range{Start: blockIndex, Count: 1})
 	}
-	layout := storage.BuildLayout{Sources: volume.LocateShards(volume.Shards), Targets: volume.LocateShards(volume.PlanRepair(0))}
-	undecodable, err := volume.Client.RebuildBlocksOnNode(volume.Context, layout.Targets[0].Peer, layout, shard.RowSet{storagetest.DataSlots: {row.Blocks}})
+	layout := storage.BuildLayout{
+		Sources: volume.LocateShards(volume.Shards),
+		Targets: volume.LocateShards(volume.PlanRepair(0)),
+	}
+	undecodable, err := volume.Client.RebuildBlocksOnNode(
+		volume.Context,
+		layout.Targets[0].Peer,
+		layout,
+		shard.RowSet{storagetest.DataSlots: {row.Blocks}},
+	)
 	require.NoError(t, err)
 	require.Equal(t, expected, undecodable)
 	for _, node := range volume.Nodes[4:] {

@@ -25,8 +25,8 @@ import (
 const (
 	// resendInterval separates the calls of a batch to a node whose connection has failed.
 	resendInterval = 500 * time.Millisecond
-	// A link is broken if its peer is unreachable at two consecutive checks. If the peer itself had failed, it would be down
-	// by then, and the leader would have cancelled the job.
+	// A link is broken if its peer is unreachable at two consecutive checks. If the peer itself had failed, it would be
+	// down by then, and the leader would have cancelled the job.
 	linkCheckInterval = 15 * time.Second
 )
 
@@ -118,8 +118,13 @@ func (batch *executor) deriveRows(ctx context.Context, peer topology.Peer, rows 
 }
 
 // callUntilAnswered waits for a node that is paused or restarting, so that the batch keeps the inputs that it has
-// fetched. The leader cancels the job of a node that stays down. A broken link ends the wait with health.ErrUnreachable.
-func (client *Client) callUntilAnswered(ctx context.Context, peer topology.Peer, call func(context.Context) error) error {
+// fetched. The leader cancels the job of a node that stays down. A broken link ends the wait with
+// health.ErrUnreachable.
+func (client *Client) callUntilAnswered(
+	ctx context.Context,
+	peer topology.Peer,
+	call func(context.Context) error,
+) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	wasUnreachable := false
@@ -175,9 +180,19 @@ func (batch *executor) buildRows(ctx context.Context, rows rowGroup, blocks shar
 func (batch *executor) reconstructRows(ctx context.Context, rows rowGroup, blocks shard.Ranges) error {
 	usedSlots := slices.Max(slices.Collect(maps.Keys(rows)))
 	job := &reconstruction{
-		client: batch.builder.client, sources: batch.layout.Sources, deliver: batch.writeTargets, reportCorrupt: batch.reportCorrupt,
-		request: batch.layout.NewPlanRequest(usedSlots, batch.self.ID), builder: &batch.self, waitsForSources: batch.layout.WaitsForSources,
-		newSharedRead: batch.newSharedRead, progress: batch.progress, inputs: batch.builder.inputs,
+		client:        batch.builder.client,
+		sources:       batch.layout.Sources,
+		deliver:       batch.writeTargets,
+		reportCorrupt: batch.reportCorrupt,
+		request: batch.layout.NewPlanRequest(
+			usedSlots,
+			batch.self.ID,
+		),
+		builder:         &batch.self,
+		waitsForSources: batch.layout.WaitsForSources,
+		newSharedRead:   batch.newSharedRead,
+		progress:        batch.progress,
+		inputs:          batch.builder.inputs,
 	}
 	if batch.layout.SkipsUndecodableBlocks {
 		job.skipBlocks = batch.reportUndecodable
@@ -186,7 +201,10 @@ func (batch *executor) reconstructRows(ctx context.Context, rows rowGroup, block
 	if plan, err := newPlan(job.request, job.sources, storage.IsUp); err == nil {
 		inputCount, outputCount = len(plan.Inputs), len(plan.Outputs)
 	}
-	grant, err := batch.builder.memory[qos.GetClass(ctx)].AcquireBytes(ctx, int64(inputCount+outputCount+1)*shard.GetBufferSize(blocks.CountBlocks()))
+	grant, err := batch.builder.memory[qos.GetClass(ctx)].AcquireBytes(
+		ctx,
+		int64(inputCount+outputCount+1)*shard.GetBufferSize(blocks.CountBlocks()),
+	)
 	if err != nil {
 		return err
 	}
@@ -211,9 +229,17 @@ func (batch *executor) reportUndecodable(blocks shard.Ranges) {
 }
 
 // writeTargets sends each target node the values that its outputs need, once each.
-func (batch *executor) writeTargets(ctx context.Context, current *attempt, plan *candidatePlan, inputs []shard.Buffer) error {
+func (batch *executor) writeTargets(
+	ctx context.Context,
+	current *attempt,
+	plan *candidatePlan,
+	inputs []shard.Buffer,
+) error {
 	// The node of a data target checks its tags when it stores it.
-	if slices.ContainsFunc(batch.layout.Targets, func(target storage.Location) bool { return !target.Shard.Role.IsData() }) {
+	if slices.ContainsFunc(
+		batch.layout.Targets,
+		func(target storage.Location) bool { return !target.Shard.Role.IsData() },
+	) {
 		if err := verifyParityInputs(current, plan, inputs); err != nil {
 			return err
 		}
@@ -254,15 +280,28 @@ func (batch *executor) writeTargets(ctx context.Context, current *attempt, plan 
 	return err
 }
 
-func (batch *executor) writeTarget(ctx context.Context, peer topology.Peer, request storage.WriteRequest, payload []shard.Buffer) error {
+func (batch *executor) writeTarget(
+	ctx context.Context,
+	peer topology.Peer,
+	request storage.WriteRequest,
+	payload []shard.Buffer,
+) error {
 	if batch.layout.WaitsForSources && batch.builder.finishedWrites.takeWrite(request) {
 		return nil
 	}
 	client := batch.builder.client
-	return client.callUntilAnswered(ctx, peer, func(ctx context.Context) error { return client.writeOutputs(ctx, peer, request, payload) })
+	return client.callUntilAnswered(
+		ctx,
+		peer,
+		func(ctx context.Context) error { return client.writeOutputs(ctx, peer, request, payload) },
+	)
 }
 
-func (batch *executor) newWriteRequest(plan *candidatePlan, outputs []erasure.Output, values []shard.Buffer) (request storage.WriteRequest, payload []shard.Buffer) {
+func (batch *executor) newWriteRequest(
+	plan *candidatePlan,
+	outputs []erasure.Output,
+	values []shard.Buffer,
+) (request storage.WriteRequest, payload []shard.Buffer) {
 	columns := map[int]int{}
 	for _, planned := range outputs {
 		for _, term := range planned.ValueTerms {
@@ -277,7 +316,9 @@ func (batch *executor) newWriteRequest(plan *candidatePlan, outputs []erasure.Ou
 			coefficients[columns[term.Index]] = term.Coefficient
 		}
 		request.Outputs = append(request.Outputs, storage.Output{
-			Shard: batch.layout.Targets[planned.Target].Shard, Coefficients: coefficients, LocalTerms: plan.NewShardTerms(planned.SourceTerms),
+			Shard:        batch.layout.Targets[planned.Target].Shard,
+			Coefficients: coefficients,
+			LocalTerms:   plan.NewShardTerms(planned.SourceTerms),
 		})
 	}
 	return request, payload

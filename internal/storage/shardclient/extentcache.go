@@ -28,8 +28,9 @@ func newExtentKey(extent shard.Extent) extentKey {
 	return extentKey{extent.Volume, extent.Block, extent.Offset, extent.Length, extent.Checksum}
 }
 
-// extentCache holds the packed extents that are read repeatedly. All reads of such an extent go to one or two nodes, and
-// fetch a whole stripe's worth of bytes while one of those is down. A restore, which reads each object once, adds no entry.
+// extentCache holds the packed extents that are read repeatedly. All reads of such an extent go to one or two nodes,
+// and fetch a whole stripe's worth of bytes while one of those is down. A restore, which reads each object once, adds
+// no entry.
 //
 // An extent's bytes never change, so an entry cannot become stale. Entries are verified, and are never written to or
 // returned to a pool.

@@ -21,7 +21,10 @@ func listBoundaries(extent shard.Extent) []int64 {
 		offsets = append(offsets, offset-1, offset, offset+1)
 	}
 	slices.Sort(offsets)
-	return slices.DeleteFunc(slices.Compact(offsets), func(offset int64) bool { return offset < 0 || offset > extent.Length })
+	return slices.DeleteFunc(
+		slices.Compact(offsets),
+		func(offset int64) bool { return offset < 0 || offset > extent.Length },
+	)
 }
 
 func TestExtentReadsEqualByteModel(t *testing.T) {
@@ -56,12 +59,22 @@ func requireBytesOfRow(t *testing.T, request ExtentRequest, row []byte) {
 		buffers := shard.AllocateBuffers(len(read.Slots), read.Blocks.Count)
 		for index, slot := range read.Slots {
 			assert.True(t, slot < shape.UsedSlots)
-			copy(buffers[index].GetPayload(), row[(int64(slot)*shape.ChunkBlocks+read.Blocks.Start-extent.Block)*shard.BlockSize:])
+			copy(
+				buffers[index].GetPayload(),
+				row[(int64(slot)*shape.ChunkBlocks+read.Blocks.Start-extent.Block)*shard.BlockSize:],
+			)
 		}
 		return buffers, nil
 	})
 	require.NoError(t, err)
 	defer data.ReleaseBuffers()
 	require.LessOrEqual(t, readCount.Load(), int64(3))
-	require.True(t, bytes.Equal(row[extent.Offset:][request.Start:request.End], bytes.Join(data.Parts, nil)), "bytes [%d, %d) of %+v", request.Start, request.End, extent)
+	require.True(
+		t,
+		bytes.Equal(row[extent.Offset:][request.Start:request.End], bytes.Join(data.Parts, nil)),
+		"bytes [%d, %d) of %+v",
+		request.Start,
+		request.End,
+		extent,
+	)
 }

@@ -51,7 +51,12 @@ func (data ExtentData) ReleaseBuffers() { shard.ReleaseBuffers(data.buffers...) 
 func (client *Client) ReadExtent(ctx context.Context, request ExtentRequest) (ExtentData, error) {
 	extent := request.Extent
 	if request.Start < 0 || request.Start >= request.End || request.End > extent.Length {
-		return ExtentData{}, errkind.Invalid.Errorf("bytes [%d, %d) are not a range of an extent of %d bytes", request.Start, request.End, extent.Length)
+		return ExtentData{}, errkind.Invalid.Errorf(
+			"bytes [%d, %d) are not a range of an extent of %d bytes",
+			request.Start,
+			request.End,
+			extent.Length,
+		)
 	}
 	if !extent.IsPacked() {
 		return readChunkRanges(ctx, request, client.ReadData)
@@ -73,8 +78,9 @@ func (client *Client) ReadExtent(ctx context.Context, request ExtentRequest) (Ex
 	return ExtentData{Parts: [][]byte{slices.Concat(selectBytes(data.Parts, request.Start, length)...)}}, err
 }
 
-// readPackedExtent returns the whole extent, once it matches its checksum. After a mismatch it has the nodes verify their
-// blocks, which finds a damaged shard. After another it decodes without the extent's own chunks, which may be another row's.
+// readPackedExtent returns the whole extent, once it matches its checksum. After a mismatch it has the nodes verify
+// their blocks, which finds a damaged shard. After another it decodes without the extent's own chunks, which may be
+// another row's.
 func (client *Client) readPackedExtent(ctx context.Context, request ExtentRequest) (ExtentData, error) {
 	extent := request.Extent
 	request.Start, request.End = 0, extent.Length
@@ -87,8 +93,13 @@ func (client *Client) readPackedExtent(ctx context.Context, request ExtentReques
 		})
 		if err == nil && shard.ComputeMemberChecksum(data.Parts...) != extent.Checksum {
 			data.ReleaseBuffers()
-			return ExtentData{}, true, errkind.Corrupt.Errorf("the %d bytes at offset %d of the row at block %d of volume %s do not match the checksum in their extent",
-				extent.Length, extent.Offset, extent.Block, extent.Volume)
+			return ExtentData{}, true, errkind.Corrupt.Errorf(
+				"the %d bytes at offset %d of the row at block %d of volume %s do not match the checksum in their extent",
+				extent.Length,
+				extent.Offset,
+				extent.Block,
+				extent.Volume,
+			)
 		}
 		return data, false, err
 	}
@@ -116,14 +127,24 @@ func (client *Client) readPackedExtent(ctx context.Context, request ExtentReques
 		return data, mismatchErr
 	}
 	chunkSize := extent.Shape.GetChunkSize()
-	first, last := erasure.NewDataRole(int(extent.Offset/chunkSize)), erasure.NewDataRole(int((extent.Offset+extent.Length-1)/chunkSize))
+	first, last := erasure.NewDataRole(
+		int(extent.Offset/chunkSize),
+	), erasure.NewDataRole(
+		int((extent.Offset+extent.Length-1)/chunkSize),
+	)
 	allSources, isOwnChunk := request.Sources, func(source storage.Location) bool { return source.Shard.Role == first || source.Shard.Role == last }
 	request.Sources = slices.DeleteFunc(slices.Clone(allSources), isOwnChunk)
 	data, _, err := readAndVerify(verification{})
 	if err != nil {
 		return ExtentData{}, mismatchErr
 	}
-	slog.Warn("decoded around shards that do not match the checksum in their extent", "volume", extent.Volume, "block", extent.Block)
+	slog.Warn(
+		"decoded around shards that do not match the checksum in their extent",
+		"volume",
+		extent.Volume,
+		"block",
+		extent.Block,
+	)
 	for _, source := range allSources {
 		if isOwnChunk(source) {
 			request.ReportCorrupt(source.Shard)
@@ -136,25 +157,39 @@ func (client *Client) readPackedExtent(ctx context.Context, request ExtentReques
 // the whole chunks has to be decoded, the others serve as inputs. The requested bytes start in the first block.
 func divideRequest(request ExtentRequest) (reads []DataRequest) {
 	extent, shape := request.Extent, request.Extent.GetShape(request.DataSlots)
-	firstBlock, endBlock := (extent.Offset+request.Start)/shard.BlockSize, shard.CountCoveringBlocks(extent.Offset+request.End)
+	firstBlock, endBlock := (extent.Offset+request.Start)/shard.BlockSize, shard.CountCoveringBlocks(
+		extent.Offset+request.End,
+	)
 	// The last chunk of a row counts as whole up to its padding.
 	endsRow := request.End == extent.Length && !extent.IsPacked()
 	for slot := firstBlock / shape.ChunkBlocks; slot*shape.ChunkBlocks < endBlock; slot++ {
 		start, end := max(firstBlock-slot*shape.ChunkBlocks, 0), min(endBlock-slot*shape.ChunkBlocks, shape.ChunkBlocks)
-		if last := len(reads) - 1; last >= 0 && reads[last].Blocks == reads[last].Chunk && (end == shape.ChunkBlocks || endsRow) {
+		if last := len(
+			reads,
+		) - 1; last >= 0 && reads[last].Blocks == reads[last].Chunk &&
+			(end == shape.ChunkBlocks || endsRow) {
 			reads[last].Slots = append(reads[last].Slots, int(slot))
 			continue
 		}
 		reads = append(reads, DataRequest{
-			Sources: request.Sources, Slots: []int{int(slot)}, UsedSlots: shape.UsedSlots, Blocks: shard.Range{Start: extent.Block + start, Count: end - start},
-			Digest: extent.Digest, Chunk: shard.Range{Start: extent.Block, Count: shape.ChunkBlocks}, ReportCorrupt: request.ReportCorrupt,
+			Sources:       request.Sources,
+			Slots:         []int{int(slot)},
+			UsedSlots:     shape.UsedSlots,
+			Blocks:        shard.Range{Start: extent.Block + start, Count: end - start},
+			Digest:        extent.Digest,
+			Chunk:         shard.Range{Start: extent.Block, Count: shape.ChunkBlocks},
+			ReportCorrupt: request.ReportCorrupt,
 		})
 	}
 	return reads
 }
 
 // readChunkRanges runs the reads of request concurrently.
-func readChunkRanges(ctx context.Context, request ExtentRequest, readData func(context.Context, DataRequest) ([]shard.Buffer, error)) (data ExtentData, err error) {
+func readChunkRanges(
+	ctx context.Context,
+	request ExtentRequest,
+	readData func(context.Context, DataRequest) ([]shard.Buffer, error),
+) (data ExtentData, err error) {
 	reads := divideRequest(request)
 	if len(reads) == 1 {
 		data.buffers, err = readData(ctx, reads[0])

@@ -37,8 +37,12 @@ func getPackedMember(row storagetest.Row, offset, length int64) testMember {
 	}
 	data := payload[offset:][:length]
 	return testMember{data: data, Extent: shard.Extent{
-		Volume: storagetest.VolumeID, Block: row.Blocks.Start, Length: length, Offset: offset, Checksum: shard.ComputeMemberChecksum(data),
-		Shape: shard.RowShape{ChunkBlocks: row.Blocks.Count, UsedSlots: len(row.Chunks)},
+		Volume:   storagetest.VolumeID,
+		Block:    row.Blocks.Start,
+		Length:   length,
+		Offset:   offset,
+		Checksum: shard.ComputeMemberChecksum(data),
+		Shape:    shard.RowShape{ChunkBlocks: row.Blocks.Count, UsedSlots: len(row.Chunks)},
 	}}
 }
 
@@ -49,7 +53,12 @@ func getLargeMember(row storagetest.Row, offset, length int64) testMember {
 }
 
 // readMember reads the bytes [start, end) of member. It fails the test if the read succeeds with wrong bytes.
-func readMember(volume *storagetest.Volume, member testMember, start, end int64, sources []storage.Location) (corrupt []shard.ID, err error) {
+func readMember(
+	volume *storagetest.Volume,
+	member testMember,
+	start, end int64,
+	sources []storage.Location,
+) (corrupt []shard.ID, err error) {
 	volume.T.Helper()
 	var mutex sync.Mutex
 	data, err := shardclient.New(volume.Gateway.Client).ReadExtent(volume.Context, shardclient.ExtentRequest{
@@ -62,13 +71,25 @@ func readMember(volume *storagetest.Volume, member testMember, start, end int64,
 	})
 	defer data.ReleaseBuffers()
 	if err == nil {
-		require.True(volume.T, bytes.Equal(member.data[start:end], bytes.Join(data.Parts, nil)), "bytes [%d, %d) of %+v differ", start, end, member.Extent)
+		require.True(
+			volume.T,
+			bytes.Equal(member.data[start:end], bytes.Join(data.Parts, nil)),
+			"bytes [%d, %d) of %+v differ",
+			start,
+			end,
+			member.Extent,
+		)
 	}
 	return corrupt, err
 }
 
 // countDiskWork returns the disk reads of all nodes during a successful read, and the blocks that those have fetched.
-func countDiskWork(volume *storagetest.Volume, member testMember, start, end int64, shards []shard.ID) (readCount, blockCount int64) {
+func countDiskWork(
+	volume *storagetest.Volume,
+	member testMember,
+	start, end int64,
+	shards []shard.ID,
+) (readCount, blockCount int64) {
 	var count atomic.Int64
 	sumReadBytes := func() (byteCount int64) {
 		for _, node := range volume.Nodes {
@@ -96,8 +117,20 @@ func TestMovedMemberTakesOneDiskReadPerChunk(t *testing.T) {
 	t.Parallel()
 	volume := storagetest.NewVolume(t, erasure.Nested, storagetest.WideProfile)
 	row := volume.AppendFullRow(packedChunkBlocks)
-	inOneChunk, inTwoChunks := getPackedMember(row, packedChunkSize+5000, 9000), getPackedMember(row, 2*packedChunkSize-5000, 9000)
-	dataShards, withoutSlotOne := volume.Shards[:storagetest.DataSlots], slices.Delete(slices.Clone(volume.Shards[:storagetest.DataSlots+1]), 1, 2)
+	inOneChunk, inTwoChunks := getPackedMember(
+		row,
+		packedChunkSize+5000,
+		9000,
+	), getPackedMember(
+		row,
+		2*packedChunkSize-5000,
+		9000,
+	)
+	dataShards, withoutSlotOne := volume.Shards[:storagetest.DataSlots], slices.Delete(
+		slices.Clone(volume.Shards[:storagetest.DataSlots+1]),
+		1,
+		2,
+	)
 	for name, test := range map[string]struct {
 		member                testMember
 		start, end            int64
@@ -125,7 +158,13 @@ func TestMovedMemberIsReadInAnyRangeAroundFailedNodes(t *testing.T) {
 		} {
 			for _, failedNodes := range [][]int{nil, {0, 5, 6}, {6, 11, 12}} {
 				for _, bounds := range [][2]int64{{0, member.Length}, {0, 1}, {member.Length - 1, member.Length}, {member.Length / 4, member.Length}} {
-					corrupt, err := readMember(volume, member, bounds[0], bounds[1], volume.LocateShards(volume.Shards, failedNodes...))
+					corrupt, err := readMember(
+						volume,
+						member,
+						bounds[0],
+						bounds[1],
+						volume.LocateShards(volume.Shards, failedNodes...),
+					)
 					require.NoError(t, err)
 					require.Empty(t, corrupt)
 				}
@@ -182,7 +221,11 @@ func TestMemberIsCachedByItsSecondRead(t *testing.T) {
 	client := shardclient.NewCaching(volume.Gateway.Client, 1<<20)
 	readFrom := func(member testMember, shards ...shard.ID) error {
 		data, err := client.ReadExtent(volume.Context, shardclient.ExtentRequest{
-			Extent: member.Extent, Start: 10, End: member.Length, DataSlots: storagetest.DataSlots, Sources: volume.LocateShards(shards),
+			Extent:    member.Extent,
+			Start:     10,
+			End:       member.Length,
+			DataSlots: storagetest.DataSlots,
+			Sources:   volume.LocateShards(shards),
 		})
 		defer data.ReleaseBuffers()
 		require.True(t, err != nil || bytes.Equal(member.data[10:], bytes.Join(data.Parts, nil)))
@@ -205,11 +248,17 @@ func TestMemberIsCachedByItsSecondRead(t *testing.T) {
 func TestLargestPackedMemberIsReadInSeveralCalls(t *testing.T) {
 	t.Parallel()
 	volume := storagetest.NewVolume(t, erasure.Nested, storagetest.WideProfile)
-	row := storagetest.Row{Blocks: shard.Range{Count: storage.MaxPieceBlocks + 1}, Chunks: shard.AllocateBuffers(1, storage.MaxPieceBlocks+1)}
+	row := storagetest.Row{
+		Blocks: shard.Range{Count: storage.MaxPieceBlocks + 1},
+		Chunks: shard.AllocateBuffers(1, storage.MaxPieceBlocks+1),
+	}
 	_, _ = volume.Random.Read(row.Chunks[0])
 	row.Chunks[0].SetDataTags(storagetest.VolumeID, erasure.NewDataRole(0), shard.Ranges{row.Blocks})
 	write := storage.NodeWrite{Shards: volume.Shards[:1], Buffers: row.Chunks}
-	require.NoError(t, volume.Client.WriteShardsWhileHealthy(volume.Context, volume.Nodes[0].Peer, write, shard.Ranges{row.Blocks}))
+	require.NoError(
+		t,
+		volume.Client.WriteShardsWhileHealthy(volume.Context, volume.Nodes[0].Peer, write, shard.Ranges{row.Blocks}),
+	)
 	member := getPackedMember(row, 100, storage.MaxPieceBlocks*shard.BlockSize)
 	_, err := readMember(volume, member, 0, member.Length, volume.LocateShards(volume.Shards[:1]))
 	require.NoError(t, err)

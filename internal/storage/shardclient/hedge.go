@@ -27,7 +27,8 @@ const (
 	quantileStep = 0.05
 	// Below minEarlyHedgeDelay a hedge would save less time than it costs.
 	minEarlyHedgeDelay = 5 * time.Millisecond
-	// From maxEarlyHedgeBlocks in all chunks of a read, the gateway's own link sets their latency, and a hedge would add to it.
+	// From maxEarlyHedgeBlocks in all chunks of a read, the gateway's own link sets their latency, and a hedge would
+	// add to it.
 	maxEarlyHedgeBlocks = 384
 )
 
@@ -39,7 +40,8 @@ type readLatencies [sizeClassCount]struct {
 	unclampedMean atomic.Int64
 	// sampleCount lets the first samples weigh more, so that a new process does not find every read late.
 	sampleCount atomic.Int64
-	// quantile estimates earlyHedgeQuantile, in nanoseconds. Concurrent updates may overwrite each other, which only drops a sample.
+	// quantile estimates earlyHedgeQuantile, in nanoseconds. Concurrent updates may overwrite each other, which only
+	// drops a sample.
 	quantile atomic.Int64
 }
 
@@ -48,7 +50,10 @@ func getSizeClass(blockCount int64) int { return bits.Len64(uint64(blockCount)) 
 
 // getHedgeDelay returns the time after which an input is late.
 func (latencies *readLatencies) getHedgeDelay(blockCount int64) time.Duration {
-	return min(max(hedgeLatencyFactor*time.Duration(latencies[getSizeClass(blockCount)].mean.Load()), minHedgeDelay), maxHedgeDelay)
+	return min(
+		max(hedgeLatencyFactor*time.Duration(latencies[getSizeClass(blockCount)].mean.Load()), minHedgeDelay),
+		maxHedgeDelay,
+	)
 }
 
 // getOverdueDelay returns the time after which an input is replaced at any cost, although its node answers probes.
@@ -57,7 +62,10 @@ func (latencies *readLatencies) getOverdueDelay(blockCount int64) time.Duration 
 }
 
 // getDelaysOfRead returns the hedge delays of a read of BlockCount blocks from each of SlotCount slots. 0 means never.
-func (latencies *readLatencies) getDelaysOfRead(slotCount int, blockCount int64) (hedgeDelay, earlyHedgeDelay time.Duration) {
+func (latencies *readLatencies) getDelaysOfRead(
+	slotCount int,
+	blockCount int64,
+) (hedgeDelay, earlyHedgeDelay time.Duration) {
 	blockCount = min(blockCount, storage.MaxPieceBlocks)
 	if int64(slotCount)*blockCount < maxEarlyHedgeBlocks {
 		earlyHedgeDelay = latencies.getEarlyHedgeDelay(blockCount)
@@ -68,7 +76,10 @@ func (latencies *readLatencies) getDelaysOfRead(slotCount int, blockCount int64)
 // getEarlyHedgeDelay returns the time after which an input is replaced if that takes one call.
 // Nodes that hang raise the quantile without limit, but not the mean, which therefore bounds the result.
 func (latencies *readLatencies) getEarlyHedgeDelay(blockCount int64) time.Duration {
-	return min(max(time.Duration(latencies[getSizeClass(blockCount)].quantile.Load()), minEarlyHedgeDelay), latencies.getHedgeDelay(blockCount))
+	return min(
+		max(time.Duration(latencies[getSizeClass(blockCount)].quantile.Load()), minEarlyHedgeDelay),
+		latencies.getHedgeDelay(blockCount),
+	)
 }
 
 // recordLatency takes a read that has succeeded, or that was abandoned after latency. It limits a sample to twice the
@@ -89,8 +100,8 @@ func (latencies *readLatencies) recordLatency(blockCount int64, latency time.Dur
 }
 
 // addEarlyHedge adds a plan without the inputs that have taken earlyHedgeDelay, provided that it needs at most one new
-// call for each of them. That holds for a whole row, and not for a part of a wide one. It reports whether it added a plan.
-// Such an input is no evidence against its node, because a fixed share of all inputs is that slow.
+// call for each of them. That holds for a whole row, and not for a part of a wide one. It reports whether it added a
+// plan. Such an input is no evidence against its node, because a fixed share of all inputs is that slow.
 func (current *attempt) addEarlyHedge(ctx context.Context) bool {
 	var slowInputs []*fetch
 	for _, input := range current.fetches {
@@ -99,7 +110,8 @@ func (current *attempt) addEarlyHedge(ctx context.Context) bool {
 		}
 	}
 	plan, err := current.findPlan(func(source storage.Location) bool {
-		return current.isTrusted(source) && !slices.ContainsFunc(slowInputs, func(input *fetch) bool { return input.source.Peer.ID == source.Peer.ID })
+		return current.isTrusted(source) &&
+			!slices.ContainsFunc(slowInputs, func(input *fetch) bool { return input.source.Peer.ID == source.Peer.ID })
 	})
 	if err != nil {
 		return false

@@ -13,11 +13,21 @@ import (
 	"restripe/internal/storage/build"
 )
 
-// RebuildBlocksOnNode has builder, which holds a source or a target of layout, write rows to all targets as repair traffic.
-// rows has at most MaxPieceBlocks. It returns the blocks that cannot be decoded.
-func (client *Client) RebuildBlocksOnNode(ctx context.Context, builder topology.Peer, layout storage.BuildLayout, rows shard.RowSet) (undecodable shard.Ranges, err error) {
+// RebuildBlocksOnNode has builder, which holds a source or a target of layout, write rows to all targets as repair
+// traffic. rows has at most MaxPieceBlocks. It returns the blocks that cannot be decoded.
+func (client *Client) RebuildBlocksOnNode(
+	ctx context.Context,
+	builder topology.Peer,
+	layout storage.BuildLayout,
+	rows shard.RowSet,
+) (undecodable shard.Ranges, err error) {
 	layout.SkipsUndecodableBlocks, layout.FillsHoles = true, true
-	report, err := storage.RebuildMethod.Call(ctx, client.rpc, builder, storage.BatchRequest{BuildLayout: layout, Class: qos.ClassRepair, Rows: rows})
+	report, err := storage.RebuildMethod.Call(
+		ctx,
+		client.rpc,
+		builder,
+		storage.BatchRequest{BuildLayout: layout, Class: qos.ClassRepair, Rows: rows},
+	)
 	if err != nil {
 		return nil, err
 	}
@@ -31,7 +41,12 @@ type jobNodes struct {
 	getLayout func() storage.BuildLayout
 }
 
-func (nodes jobNodes) PollJob(ctx context.Context, node topology.NodeID, id build.JobID, job *build.Job) (build.Status, error) {
+func (nodes jobNodes) PollJob(
+	ctx context.Context,
+	node topology.NodeID,
+	id build.JobID,
+	job *build.Job,
+) (build.Status, error) {
 	layout := nodes.getLayout()
 	request := storage.PollJobRequest{ID: id, LayoutDigest: layout.ComputeDigest()}
 	if job != nil {
@@ -41,7 +56,12 @@ func (nodes jobNodes) PollJob(ctx context.Context, node topology.NodeID, id buil
 	return callJobNode(health.WithLongPoll(ctx, build.PollDuration), nodes, node, storage.PollJobMethod, request)
 }
 
-func (nodes jobNodes) ShortenJob(ctx context.Context, node topology.NodeID, id build.JobID, command build.Command) (build.Status, error) {
+func (nodes jobNodes) ShortenJob(
+	ctx context.Context,
+	node topology.NodeID,
+	id build.JobID,
+	command build.Command,
+) (build.Status, error) {
 	return callJobNode(ctx, nodes, node, storage.ShortenJobMethod, storage.ShortenJobRequest{ID: id, Command: command})
 }
 

@@ -20,7 +20,8 @@ type DataRequest struct {
 	Slots     []int
 	UsedSlots int
 	Blocks    shard.Range
-	// Digest, unless it is empty, is from the row's extent. Chunk is then the blocks of the whole row, and contains Blocks.
+	// Digest, unless it is empty, is from the row's extent. Chunk is then the blocks of the whole row, and contains
+	// Blocks.
 	Digest shard.RowDigest
 	Chunk  shard.Range
 	// ReportCorrupt is called for each source that fails its checksums.
@@ -33,12 +34,21 @@ func (request DataRequest) validate() error {
 	}
 	for index, slot := range request.Slots {
 		if slot < 0 || slot >= request.UsedSlots || slices.Contains(request.Slots[:index], slot) {
-			return errkind.Invalid.Errorf("slots %v must be distinct and below the used slot count %d", request.Slots, request.UsedSlots)
+			return errkind.Invalid.Errorf(
+				"slots %v must be distinct and below the used slot count %d",
+				request.Slots,
+				request.UsedSlots,
+			)
 		}
 	}
 	if len(request.Digest) > 0 {
 		if expectedSize := shard.GetRowDigestSize(request.UsedSlots); len(request.Digest) != expectedSize {
-			return errkind.Invalid.Errorf("the digest has %d bytes, expected %d for %d used slots", len(request.Digest), expectedSize, request.UsedSlots)
+			return errkind.Invalid.Errorf(
+				"the digest has %d bytes, expected %d for %d used slots",
+				len(request.Digest),
+				expectedSize,
+				request.UsedSlots,
+			)
 		}
 		if request.Blocks.Start < request.Chunk.Start || request.Blocks.GetEnd() > request.Chunk.GetEnd() {
 			return errkind.Invalid.Errorf("blocks %v are not within the chunk %v", request.Blocks, request.Chunk)
@@ -51,7 +61,8 @@ func (request DataRequest) validate() error {
 }
 
 // ReadData returns one verified buffer per slot, which the caller releases. It reads the data shards
-// directly, and decodes around those that fail, are late or do not match the digest. With a digest, the tags of the buffers are undefined.
+// directly, and decodes around those that fail, are late or do not match the digest. With a digest, the tags of the
+// buffers are undefined.
 func (client *Client) ReadData(ctx context.Context, request DataRequest) ([]shard.Buffer, error) {
 	if err := request.validate(); err != nil {
 		return nil, err
@@ -59,7 +70,8 @@ func (client *Client) ReadData(ctx context.Context, request DataRequest) ([]shar
 	if len(request.Digest) == 0 {
 		return client.readSlots(ctx, request, verification{})
 	}
-	if client.builder == nil && len(request.Slots) == request.UsedSlots && slices.IsSorted(request.Slots) && request.Blocks == request.Chunk {
+	if client.builder == nil && len(request.Slots) == request.UsedSlots && slices.IsSorted(request.Slots) &&
+		request.Blocks == request.Chunk {
 		chunks, err := client.readSlots(ctx, request, verification{isPayloadOnly: true})
 		if err != nil || request.Digest.MatchesPayloads(chunks) {
 			return chunks, err
@@ -70,11 +82,13 @@ func (client *Client) ReadData(ctx context.Context, request DataRequest) ([]shar
 	return client.readWithDigest(ctx, request)
 }
 
-// verification selects the checks of a client read. The zero value checks each block's checksum on its node, and its tag here.
+// verification selects the checks of a client read. The zero value checks each block's checksum on its node, and its
+// tag here.
 type verification struct {
 	// digestCheck, unless it is nil, also compares the tags with the extent.
 	digestCheck *digestCheck
-	// isPayloadOnly skips all checks, and thereby the disk read of a checksum page. The caller verifies the checksum of the whole row.
+	// isPayloadOnly skips all checks, and thereby the disk read of a checksum page. The caller verifies the checksum of
+	// the whole row.
 	isPayloadOnly bool
 }
 
@@ -92,7 +106,10 @@ func (client *Client) readSlots(ctx context.Context, request DataRequest, checks
 		job.hedgeDelay, job.earlyHedgeDelay = client.latencies.getDelaysOfRead(len(request.Slots), request.Blocks.Count)
 	}
 	for _, slot := range request.Slots {
-		job.request.Targets = append(job.request.Targets, erasure.Shard{Role: erasure.NewDataRole(slot), Node: storage.ReaderNode})
+		job.request.Targets = append(
+			job.request.Targets,
+			erasure.Shard{Role: erasure.NewDataRole(slot), Node: storage.ReaderNode},
+		)
 	}
 	for piece := range shard.IteratePieces(shard.Ranges{request.Blocks}, storage.MaxPieceBlocks) {
 		if err := job.run(ctx, piece, int(piece[0].Start-request.Blocks.Start), nil); err != nil {

@@ -89,7 +89,10 @@ func TestReadHedgesWithNodeMarkedDown(t *testing.T) {
 	// The deadline is below the time at which a hung node fails its reads, so only a hedge can meet it.
 	ctx, cancel := context.WithTimeout(volume.Context, 9*time.Second)
 	defer cancel()
-	buffers, err := volume.Client.ReadData(ctx, shardclient.DataRequest{Sources: sources, Slots: []int{2}, UsedSlots: storagetest.DataSlots, Blocks: row.Blocks})
+	buffers, err := volume.Client.ReadData(
+		ctx,
+		shardclient.DataRequest{Sources: sources, Slots: []int{2}, UsedSlots: storagetest.DataSlots, Blocks: row.Blocks},
+	)
 	require.NoError(t, err)
 	require.True(t, slices.Equal(row.Chunks[2], buffers[0]))
 }

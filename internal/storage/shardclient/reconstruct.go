@@ -76,7 +76,8 @@ func (job *reconstruction) run(ctx context.Context, ranges shard.Ranges, positio
 	unreachable := maps.Clone(excluded)
 	maps.DeleteFunc(unreachable, func(_ shard.ID, cause error) bool { return errors.Is(cause, errkind.Corrupt) })
 	blockCount := ranges.CountBlocks()
-	isIndivisible := blockCount == 1 || !isMismatch && !slices.ContainsFunc(slices.Collect(maps.Values(excluded)), mayHaveIntactBlocks)
+	isIndivisible := blockCount == 1 ||
+		!isMismatch && !slices.ContainsFunc(slices.Collect(maps.Values(excluded)), mayHaveIntactBlocks)
 	mayAnswerLater := func(source storage.Location) bool { return unreachable[source.Shard] != nil && !source.IsDown }
 	switch {
 	case isIndivisible && job.skipBlocks != nil && !slices.ContainsFunc(job.sources, mayAnswerLater):
@@ -100,12 +101,20 @@ func (job *reconstruction) run(ctx context.Context, ranges shard.Ranges, positio
 	return job.run(ctx, tail, position+int(headCount), unreachable)
 }
 
-// splitRanges separates the blocks that a source has reported as corrupt from the others, or else the first headCount blocks.
-// A client read always gets the latter, because it delivers consecutive blocks by their position.
-func (job *reconstruction) splitRanges(ranges shard.Ranges, headCount int64, excluded exclusions) (head, tail shard.Ranges) {
+// splitRanges separates the blocks that a source has reported as corrupt from the others, or else the first headCount
+// blocks. A client read always gets the latter, because it delivers consecutive blocks by their position.
+func (job *reconstruction) splitRanges(
+	ranges shard.Ranges,
+	headCount int64,
+	excluded exclusions,
+) (head, tail shard.Ranges) {
 	for _, source := range job.sources {
-		if corrupt, isCorrupt := errors.AsType[*storage.CorruptSourceError](excluded[source.Shard]); isCorrupt && job.builder != nil {
-			if head, tail = ranges.SubtractRanges(corrupt.CorruptBlocks), ranges.IntersectRanges(corrupt.CorruptBlocks); len(head) > 0 && len(tail) > 0 {
+		if corrupt, isCorrupt := errors.AsType[*storage.CorruptSourceError](
+			excluded[source.Shard],
+		); isCorrupt &&
+			job.builder != nil {
+			head, tail = ranges.SubtractRanges(corrupt.CorruptBlocks), ranges.IntersectRanges(corrupt.CorruptBlocks)
+			if len(head) > 0 && len(tail) > 0 {
 				return head, tail
 			}
 		}
@@ -121,7 +130,13 @@ func mayHaveIntactBlocks(cause error) bool {
 
 // bypassInconsistentParity tries again without each non-empty set of parity indexes, and returns mismatch if
 // none succeeds. It adds the sources that fail on the way to excluded, so that each is waited for only once.
-func (job *reconstruction) bypassInconsistentParity(ctx context.Context, ranges shard.Ranges, position int, excluded exclusions, mismatch error) error {
+func (job *reconstruction) bypassInconsistentParity(
+	ctx context.Context,
+	ranges shard.Ranges,
+	position int,
+	excluded exclusions,
+	mismatch error,
+) error {
 	parityCount := 0
 	for _, source := range job.sources {
 		if role := source.Shard.Role; !role.IsData() {
@@ -136,7 +151,13 @@ func (job *reconstruction) bypassInconsistentParity(ctx context.Context, ranges 
 		if len(narrowed.sources) == 0 {
 			continue
 		}
-		if err := narrowed.runAttempt(ctx, ranges, position, excluded); !errors.Is(err, errMismatch) && !errors.Is(err, erasure.ErrUndecodable) {
+		if err := narrowed.runAttempt(
+			ctx,
+			ranges,
+			position,
+			excluded,
+		); !errors.Is(err, errMismatch) &&
+			!errors.Is(err, erasure.ErrUndecodable) {
 			return err
 		}
 	}
@@ -156,8 +177,8 @@ func (job *reconstruction) describeFailure(ranges shard.Ranges, excluded exclusi
 	return err
 }
 
-// countFailedDisks counts the sources that are down and have still answered with errkind.Corrupt, as a node with a failed disk does.
-// Their blocks may be intact.
+// countFailedDisks counts the sources that are down and have still answered with errkind.Corrupt, as a node with a
+// failed disk does. Their blocks may be intact.
 func (job *reconstruction) countFailedDisks(excluded exclusions) (sourceCount int) {
 	for _, source := range job.sources {
 		if source.IsDown && errors.Is(excluded[source.Shard], errkind.Corrupt) {
@@ -183,7 +204,11 @@ type candidatePlan struct {
 	fetches []*fetch
 }
 
-func newPlan(request erasure.Request, sources []storage.Location, isUsable func(storage.Location) bool) (*candidatePlan, error) {
+func newPlan(
+	request erasure.Request,
+	sources []storage.Location,
+	isUsable func(storage.Location) bool,
+) (*candidatePlan, error) {
 	plan, err := storage.NewSourcePlan(request, sources, isUsable)
 	return &candidatePlan{SourcePlan: plan}, err
 }

@@ -27,8 +27,8 @@ func (check *digestCheck) getUnreadRanges(ranges shard.Ranges) shard.Ranges {
 	return shard.Ranges{check.chunk}.SubtractRanges(ranges)
 }
 
-// matchesChunk takes some blocks of a data slot's chunk, and the sum over the tags of the others. It holds for a nil check.
-// The caller verifies the tags of buffer against its payload.
+// matchesChunk takes some blocks of a data slot's chunk, and the sum over the tags of the others. It holds for a nil
+// check. The caller verifies the tags of buffer against its payload.
 func (check *digestCheck) matchesChunk(slot int, buffer shard.Buffer, unreadTags shard.TagSum) bool {
 	if check == nil {
 		return true
@@ -92,14 +92,25 @@ func (client *Client) readWithDigest(ctx context.Context, request DataRequest) (
 		results, err = client.readWholeChunks(ctx, request, check)
 	}
 	if err == nil {
-		slog.Warn("decoded around shards that do not match the digest in their extent", "volume", request.Sources[0].Shard.Volume, "block", request.Chunk.Start)
+		slog.Warn(
+			"decoded around shards that do not match the digest in their extent",
+			"volume",
+			request.Sources[0].Shard.Volume,
+			"block",
+			request.Chunk.Start,
+		)
 	}
 	return results, err
 }
 
-// readWholeChunks is the last resort of a read whose digest has failed. One lost entry invalidates the sum over its whole
-// chunk, so more chunks can fail than any codeword has erasures. Here each block is decoded by itself, and the digest is checked last.
-func (client *Client) readWholeChunks(ctx context.Context, request DataRequest, check *digestCheck) (results []shard.Buffer, err error) {
+// readWholeChunks is the last resort of a read whose digest has failed. One lost entry invalidates the sum over its
+// whole chunk, so more chunks can fail than any codeword has erasures. Here each block is decoded by itself, and the
+// digest is checked last.
+func (client *Client) readWholeChunks(
+	ctx context.Context,
+	request DataRequest,
+	check *digestCheck,
+) (results []shard.Buffer, err error) {
 	whole := request
 	whole.Blocks = request.Chunk
 	for _, slot := range request.Slots {
@@ -107,7 +118,13 @@ func (client *Client) readWholeChunks(ctx context.Context, request DataRequest, 
 		whole.Slots = []int{slot}
 		chunks, err := client.readSlots(ctx, whole, verification{})
 		if err == nil && !check.matchesChunk(slot, chunks[0], shard.TagSum{}) {
-			err = errkind.Corrupt.Errorf("read slot %d at block %d of volume %s: %w", slot, request.Chunk.Start, request.Sources[0].Shard.Volume, errForeignChunk)
+			err = errkind.Corrupt.Errorf(
+				"read slot %d at block %d of volume %s: %w",
+				slot,
+				request.Chunk.Start,
+				request.Sources[0].Shard.Volume,
+				errForeignChunk,
+			)
 		}
 		if err != nil {
 			shard.ReleaseBuffers(append(results, chunks...)...)

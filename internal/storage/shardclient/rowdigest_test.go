@@ -41,17 +41,38 @@ func replaceRow(volume *storagetest.Volume, row storagetest.Row, usedSlots int, 
 	}
 }
 
-// readWithDigest reads BlockCount blocks from position on of a chunk. It fails the test if the read succeeds with wrong bytes.
-func readWithDigest(volume *storagetest.Volume, row storagetest.Row, slot int, position, blockCount int64, failedNodes ...int) error {
+// readWithDigest reads BlockCount blocks from position on of a chunk. It fails the test if the read succeeds with wrong
+// bytes.
+func readWithDigest(
+	volume *storagetest.Volume,
+	row storagetest.Row,
+	slot int,
+	position, blockCount int64,
+	failedNodes ...int,
+) error {
 	volume.T.Helper()
 	buffers, err := shardclient.New(volume.Gateway.Client).ReadData(volume.Context, shardclient.DataRequest{
-		Sources: volume.LocateShards(volume.Shards, failedNodes...), Slots: []int{slot}, UsedSlots: len(row.Chunks),
-		Blocks: shard.Range{Start: row.Blocks.Start + position, Count: blockCount}, Chunk: row.Blocks, Digest: shard.ComputeRowDigest(row.Chunks),
+		Sources:   volume.LocateShards(volume.Shards, failedNodes...),
+		Slots:     []int{slot},
+		UsedSlots: len(row.Chunks),
+		Blocks: shard.Range{
+			Start: row.Blocks.Start + position,
+			Count: blockCount,
+		},
+		Chunk:         row.Blocks,
+		Digest:        shard.ComputeRowDigest(row.Chunks),
 		ReportCorrupt: func(shard.ID) {},
 	})
 	if err == nil {
 		expected := row.Chunks[slot].GetPayload()[position*shard.BlockSize:][:blockCount*shard.BlockSize]
-		require.True(volume.T, bytes.Equal(expected, buffers[0].GetPayload()), "%d blocks at position %d of slot %d differ", blockCount, position, slot)
+		require.True(
+			volume.T,
+			bytes.Equal(expected, buffers[0].GetPayload()),
+			"%d blocks at position %d of slot %d differ",
+			blockCount,
+			position,
+			slot,
+		)
 	}
 	return err
 }
@@ -74,7 +95,14 @@ func TestReadDecodesAroundForeignChunks(t *testing.T) {
 				replaceRow(volume, row, len(row.Chunks), faults.foreign...)
 				for _, part := range listParts(row) {
 					for _, slot := range []int{0, len(row.Chunks) - 1} {
-						require.NoError(t, readWithDigest(volume, row, slot, part[0], part[1], faults.failed...), "%+v, length %d, part %v", faults, length, part)
+						require.NoError(
+							t,
+							readWithDigest(volume, row, slot, part[0], part[1], faults.failed...),
+							"%+v, length %d, part %v",
+							faults,
+							length,
+							part,
+						)
 					}
 				}
 			}
@@ -90,7 +118,16 @@ func TestReadOfReplacedRowFails(t *testing.T) {
 				replaceRow(volume, row, foreignSlots, storagetest.ListIndexes(storagetest.SlotCount)...)
 				for _, part := range listParts(row) {
 					err := readWithDigest(volume, row, 0, part[0], part[1])
-					require.Equal(t, errkind.Corrupt, errkind.GetKind(err), "length %d, %d foreign slots, part %v: %v", length, foreignSlots, part, err)
+					require.Equal(
+						t,
+						errkind.Corrupt,
+						errkind.GetKind(err),
+						"length %d, %d foreign slots, part %v: %v",
+						length,
+						foreignSlots,
+						part,
+						err,
+					)
 					require.Error(t, readWithDigest(volume, row, 0, part[0], part[1], 0))
 				}
 			}
@@ -138,7 +175,13 @@ func TestRefusedRowDoesNotAffectStoredRow(t *testing.T) {
 				if !id.Role.IsStored(len(refused.Chunks)) {
 					continue
 				}
-				err := volume.Client.WriteShards(volume.Context, volume.GetNode(id).Peer, []shard.ID{id}, shard.Ranges{row.Blocks}, []shard.Buffer{refused.EncodeChunk(id.Role)})
+				err := volume.Client.WriteShards(
+					volume.Context,
+					volume.GetNode(id).Peer,
+					[]shard.ID{id},
+					shard.Ranges{row.Blocks},
+					[]shard.Buffer{refused.EncodeChunk(id.Role)},
+				)
 				if id.Role.IsStored(len(row.Chunks)) {
 					require.ErrorIs(t, err, shard.ErrReused)
 				} else {
@@ -158,14 +201,30 @@ func TestRefusedRowDoesNotAffectStoredRow(t *testing.T) {
 }
 
 // readWholeRow reads row with its digest. It fails the test if the read succeeds with wrong bytes.
-func readWholeRow(volume *storagetest.Volume, row storagetest.Row, digest shard.RowDigest, sources []storage.Location) (corrupt []shard.ID, err error) {
+func readWholeRow(
+	volume *storagetest.Volume,
+	row storagetest.Row,
+	digest shard.RowDigest,
+	sources []storage.Location,
+) (corrupt []shard.ID, err error) {
 	volume.T.Helper()
 	buffers, err := shardclient.New(volume.Gateway.Client).ReadData(volume.Context, shardclient.DataRequest{
-		Sources: sources, Slots: storagetest.ListIndexes(len(row.Chunks)), UsedSlots: len(row.Chunks), Blocks: row.Blocks, Chunk: row.Blocks, Digest: digest,
+		Sources:       sources,
+		Slots:         storagetest.ListIndexes(len(row.Chunks)),
+		UsedSlots:     len(row.Chunks),
+		Blocks:        row.Blocks,
+		Chunk:         row.Blocks,
+		Digest:        digest,
 		ReportCorrupt: func(id shard.ID) { corrupt = append(corrupt, id) },
 	})
 	for slot, buffer := range buffers {
-		require.True(volume.T, bytes.Equal(row.Chunks[slot].GetPayload(), buffer.GetPayload()), "slot %d differs in the row at block %d", slot, row.Blocks.Start)
+		require.True(
+			volume.T,
+			bytes.Equal(row.Chunks[slot].GetPayload(), buffer.GetPayload()),
+			"slot %d differs in the row at block %d",
+			slot,
+			row.Blocks.Start,
+		)
 	}
 	return corrupt, err
 }
@@ -272,8 +331,13 @@ func TestRowWithoutDigestCannotBeReplaced(t *testing.T) {
 		require.ErrorIs(t, err, shard.ErrReused)
 	}
 	buffers, err := volume.Client.ReadData(volume.Context, shardclient.DataRequest{
-		Sources: volume.LocateShards(volume.Shards), Slots: storagetest.ListIndexes(storagetest.DataSlots), UsedSlots: storagetest.DataSlots,
-		Blocks: row.Blocks, ReportCorrupt: func(shard.ID) {},
+		Sources: volume.LocateShards(
+			volume.Shards,
+		),
+		Slots:         storagetest.ListIndexes(storagetest.DataSlots),
+		UsedSlots:     storagetest.DataSlots,
+		Blocks:        row.Blocks,
+		ReportCorrupt: func(shard.ID) {},
 	})
 	require.NoError(t, err)
 	require.Equal(t, row.Chunks, buffers)

@@ -45,7 +45,10 @@ func groupRows(layout storage.BuildLayout, rows shard.RowSet, builder topology.N
 func exceedsCost(plan *storage.SourcePlan, maxCost erasure.Cost, usedSlots int, builder topology.NodeID) bool {
 	cost := plan.Cost
 	for _, input := range plan.Inputs {
-		stored := slices.DeleteFunc(plan.NewShardTerms(input.Terms), func(term storage.ShardTerm) bool { return !term.Shard.Role.IsStored(usedSlots) })
+		stored := slices.DeleteFunc(
+			plan.NewShardTerms(input.Terms),
+			func(term storage.ShardTerm) bool { return !term.Shard.Role.IsStored(usedSlots) },
+		)
 		cost.DiskRead -= len(input.Terms) - len(stored)
 		if len(stored) == 0 && topology.NodeID(input.Node) != builder {
 			cost.Network--
@@ -63,11 +66,18 @@ func (rows rowGroup) selectRanges(isSelected func(usedSlots int) bool) shard.Ran
 
 // readMixedRows returns the sum of terms over the attempt's ranges. It fetches only the blocks that are stored,
 // with one read for each distinct set of stored terms, and fills in the implicit zeros.
-func (current *attempt) readMixedRows(ctx context.Context, source storage.Location, terms []storage.ShardTerm) (shard.Buffer, error) {
+func (current *attempt) readMixedRows(
+	ctx context.Context,
+	source storage.Location,
+	terms []storage.ShardTerm,
+) (shard.Buffer, error) {
 	// A wider row stores every term of a narrower one, so the number of stored terms identifies their set.
 	termsByCount, termCounts := map[int][]storage.ShardTerm{}, map[int]int{}
 	for usedSlots := range current.mixedRows {
-		stored := slices.DeleteFunc(slices.Clone(terms), func(term storage.ShardTerm) bool { return !term.Shard.Role.IsStored(usedSlots) })
+		stored := slices.DeleteFunc(
+			slices.Clone(terms),
+			func(term storage.ShardTerm) bool { return !term.Shard.Role.IsStored(usedSlots) },
+		)
 		termsByCount[len(stored)], termCounts[usedSlots] = stored, len(stored)
 	}
 	request := storage.ReadRequest{Terms: terms, Ranges: current.ranges, Builder: current.builder, Token: source.Token}
@@ -77,7 +87,9 @@ func (current *attempt) readMixedRows(ctx context.Context, source storage.Locati
 	sum := shard.AllocateBuffer(current.BlockCount)
 	clear(sum)
 	for termCount, stored := range termsByCount {
-		ranges := current.ranges.IntersectRanges(current.mixedRows.selectRanges(func(usedSlots int) bool { return termCounts[usedSlots] == termCount }))
+		ranges := current.ranges.IntersectRanges(
+			current.mixedRows.selectRanges(func(usedSlots int) bool { return termCounts[usedSlots] == termCount }),
+		)
 		if termCount == 0 || len(ranges) == 0 {
 			continue
 		}

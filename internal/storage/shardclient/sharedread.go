@@ -14,17 +14,28 @@ import (
 )
 
 // readAndDerive returns a buffer that the caller owns.
-func (client *Client) readAndDerive(ctx context.Context, peer topology.Peer, request storage.SharedReadRequest) (sum shard.Buffer, err error) {
+func (client *Client) readAndDerive(
+	ctx context.Context,
+	peer topology.Peer,
+	request storage.SharedReadRequest,
+) (sum shard.Buffer, err error) {
 	owner := &shard.Arena{BlockCount: request.Write.Ranges.CountBlocks()}
 	defer owner.ReleaseBuffers()
 	if client.isLocal(peer) {
 		sum, err = client.local.ReadAndDerive(ctx, owner, request)
 	} else {
 		sum = owner.AllocateBuffer()
-		_, err = storage.SharedReadMethod.CallStream(ctx, client.rpc, peer, request, nil, func(_ struct{}, payload io.Reader) error {
-			_, err := io.ReadFull(progressReader{ctx, payload, client.rpc.Health, peer}, sum)
-			return err
-		})
+		_, err = storage.SharedReadMethod.CallStream(
+			ctx,
+			client.rpc,
+			peer,
+			request,
+			nil,
+			func(_ struct{}, payload io.Reader) error {
+				_, err := io.ReadFull(progressReader{ctx, payload, client.rpc.Health, peer}, sum)
+				return err
+			},
+		)
 	}
 	if err != nil {
 		return nil, err
@@ -34,7 +45,11 @@ func (client *Client) readAndDerive(ctx context.Context, peer topology.Peer, req
 }
 
 // newSharedRead returns nil unless outputs of plan share the reads of its input inputIndex.
-func (batch *executor) newSharedRead(plan *candidatePlan, inputIndex int, ranges shard.Ranges) *storage.SharedReadRequest {
+func (batch *executor) newSharedRead(
+	plan *candidatePlan,
+	inputIndex int,
+	ranges shard.Ranges,
+) *storage.SharedReadRequest {
 	terms := plan.Inputs[inputIndex].Terms
 	write := storage.WriteRequest{Ranges: ranges, Builder: &batch.self, IsJob: !batch.layout.FillsHoles}
 	for _, planned := range plan.Outputs {
@@ -74,6 +89,9 @@ func (current *attempt) runSharedRead(ctx context.Context, input *fetch) (shard.
 func (current *attempt) hasStoredTarget(target shard.ID) bool {
 	return slices.ContainsFunc(current.fetches, func(input *fetch) bool {
 		return input.isDone && input.hasStoredOutputs &&
-			slices.ContainsFunc(input.sharedRead.Write.Outputs, func(stored storage.Output) bool { return stored.Shard == target })
+			slices.ContainsFunc(
+				input.sharedRead.Write.Outputs,
+				func(stored storage.Output) bool { return stored.Shard == target },
+			)
 	})
 }

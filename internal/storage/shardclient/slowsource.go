@@ -35,25 +35,30 @@ func (job *reconstruction) mayAvoidSlowSources() bool {
 	return job.builder != nil && !job.waitsForSources
 }
 
-// avoidSlowSources returns a plan of a repair without the slow sources if that needs no more inputs, and otherwise plan.
+// avoidSlowSources returns a plan of a repair without the slow sources if that needs no more inputs, and otherwise
+// plan.
 func (current *attempt) avoidSlowSources(plan *candidatePlan) *candidatePlan {
-	if isSlow := current.client.slowSources.isSlow; current.mayAvoidSlowSources() && slices.ContainsFunc(plan.Sources, isSlow) {
+	if isSlow := current.client.slowSources.isSlow; current.mayAvoidSlowSources() &&
+		slices.ContainsFunc(plan.Sources, isSlow) {
 		return cmp.Or(current.findAlternativePlan(plan, isSlow), plan)
 	}
 	return plan
 }
 
-// findAlternativePlan returns a plan without the sources for which isOmitted holds and with no more inputs than plan, or nil.
+// findAlternativePlan returns a plan without the sources for which isOmitted holds and with no more inputs than plan,
+// or nil.
 func (current *attempt) findAlternativePlan(plan *candidatePlan, isOmitted func(storage.Location) bool) *candidatePlan {
-	alternative, err := current.findPlan(func(source storage.Location) bool { return current.isTrusted(source) && !isOmitted(source) })
+	alternative, err := current.findPlan(
+		func(source storage.Location) bool { return current.isTrusted(source) && !isOmitted(source) },
+	)
 	if err != nil || len(alternative.Inputs) > len(plan.Inputs) {
 		return nil
 	}
 	return alternative
 }
 
-// hedgeSlowSources adds a plan without the sources whose disks delay the latest plan. An input may also be waiting for a cap,
-// so it asks their nodes, but only once so few inputs are pending that other sources can replace them all.
+// hedgeSlowSources adds a plan without the sources whose disks delay the latest plan. An input may also be waiting for
+// a cap, so it asks their nodes, but only once so few inputs are pending that other sources can replace them all.
 func (current *attempt) hedgeSlowSources(ctx context.Context) {
 	plan, slowSources := current.plans[len(current.plans)-1], &current.client.slowSources
 	pending := slices.DeleteFunc(slices.Clone(plan.fetches), func(input *fetch) bool { return input.isDone })
@@ -64,15 +69,24 @@ func (current *attempt) hedgeSlowSources(ctx context.Context) {
 		return
 	}
 	// The replies must not count as progress of the batch.
-	pingCtx, cancel := context.WithTimeout(rpc.WithTotalFrameCount(qos.WithClass(ctx, qos.ClassControl), nil), storage.SlowReadDuration/2)
+	pingCtx, cancel := context.WithTimeout(
+		rpc.WithTotalFrameCount(qos.WithClass(ctx, qos.ClassControl), nil),
+		storage.SlowReadDuration/2,
+	)
 	defer cancel()
 	for _, input := range pending {
-		slowSources.recordReport(input.source.Peer.ID, current.client.rpc.GetDiskDelay(pingCtx, input.source.Peer) >= storage.SlowReadDuration)
+		slowSources.recordReport(
+			input.source.Peer.ID,
+			current.client.rpc.GetDiskDelay(pingCtx, input.source.Peer) >= storage.SlowReadDuration,
+		)
 	}
 	if !slices.ContainsFunc(pending, func(input *fetch) bool { return slowSources.isSlow(input.source) }) {
 		return
 	}
-	if alternative := current.findAlternativePlan(plan, func(source storage.Location) bool { return isPending(source) && slowSources.isSlow(source) }); alternative != nil {
+	if alternative := current.findAlternativePlan(
+		plan,
+		func(source storage.Location) bool { return isPending(source) && slowSources.isSlow(source) },
+	); alternative != nil {
 		current.startPlan(ctx, alternative)
 	}
 }

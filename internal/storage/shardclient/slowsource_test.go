@@ -22,7 +22,11 @@ func TestRepairDecodesAroundASlowSource(t *testing.T) {
 		t.Skip("slow")
 	}
 	t.Parallel()
-	require.Zero(t, countSlowReadsOfLastRepair(t, storagetest.SlotCount, storagetest.SlotCount), "reads of the slow disk in the second repair")
+	require.Zero(
+		t,
+		countSlowReadsOfLastRepair(t, storagetest.SlotCount, storagetest.SlotCount),
+		"reads of the slow disk in the second repair",
+	)
 }
 
 func TestFirstRepairOfAnotherBuilderDecodesAroundASlowSource(t *testing.T) {
@@ -30,7 +34,15 @@ func TestFirstRepairOfAnotherBuilderDecodesAroundASlowSource(t *testing.T) {
 		t.Skip("slow")
 	}
 	t.Parallel()
-	knownbug.ExpectFailure(t, "F103", knownbug.CheckMaximum("the reads of the slow disk", countSlowReadsOfLastRepair(t, storagetest.SlotCount, storagetest.SlotCount+1), 0))
+	knownbug.ExpectFailure(
+		t,
+		"F103",
+		knownbug.CheckMaximum(
+			"the reads of the slow disk",
+			countSlowReadsOfLastRepair(t, storagetest.SlotCount, storagetest.SlotCount+1),
+			0,
+		),
+	)
 }
 
 // The read of the slow source ends just before its disk would count as hung.

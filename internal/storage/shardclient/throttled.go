@@ -17,8 +17,13 @@ func NewThrottled(rpcClient *rpc.Client, local LocalNode, self topology.Peer) *C
 	return client
 }
 
-// ReadShard returns ranges of one shard, which its node has verified by their checksums. The caller releases the buffer.
-func (client *Client) ReadShard(ctx context.Context, source storage.Location, ranges shard.Ranges) (buffer shard.Buffer, err error) {
+// ReadShard returns ranges of one shard, which its node has verified by their checksums. The caller releases the
+// buffer.
+func (client *Client) ReadShard(
+	ctx context.Context,
+	source storage.Location,
+	ranges shard.Ranges,
+) (buffer shard.Buffer, err error) {
 	request := storage.ReadRequest{
 		Terms: []storage.ShardTerm{{Shard: source.Shard, Coefficient: 1}}, Ranges: ranges,
 		Builder: client.builder, Token: source.Token,
@@ -31,7 +36,12 @@ func (client *Client) ReadShard(ctx context.Context, source storage.Location, ra
 }
 
 // WriteShardsWhileHealthy is WriteShards for any number of blocks, cancelled once peer is unreachable or refusing.
-func (client *Client) WriteShardsWhileHealthy(ctx context.Context, peer topology.Peer, write storage.NodeWrite, ranges shard.Ranges) error {
+func (client *Client) WriteShardsWhileHealthy(
+	ctx context.Context,
+	peer topology.Peer,
+	write storage.NodeWrite,
+	ranges shard.Ranges,
+) error {
 	return client.runWhileHealthy(ctx, peer, func(ctx context.Context) error {
 		if ranges.CountBlocks() <= storage.MaxPieceBlocks {
 			return client.sendWrite(ctx, peer, write, ranges)

@@ -25,7 +25,11 @@ func verifyParityInputs(current *attempt, plan *candidatePlan, inputs []shard.Bu
 		if isRoleFetched[role] {
 			continue
 		}
-		request := erasure.Request{Targets: []erasure.Shard{{Role: role, Node: storage.ReaderNode}}, UsedSlots: current.request.UsedSlots, ComputeNode: storage.ReaderNode}
+		request := erasure.Request{
+			Targets:     []erasure.Shard{{Role: role, Node: storage.ReaderNode}},
+			UsedSlots:   current.request.UsedSlots,
+			ComputeNode: storage.ReaderNode,
+		}
 		decoding, err := newPlan(request, plan.Sources, func(source storage.Location) bool { return isFetched[source.Shard] })
 		if err != nil {
 			// The inputs do not determine this slot.

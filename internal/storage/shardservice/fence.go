@@ -14,8 +14,8 @@ import (
 
 const fenceCapacity = 1 << 15
 
-// errBuildEnded refuses a job's write to a shard that is complete, and any rebuild of freed blocks. The writer may hold rows
-// that have been punched since.
+// errBuildEnded refuses a job's write to a shard that is complete, and any rebuild of freed blocks. The writer may hold
+// rows that have been punched since.
 const errBuildEnded errkind.Kind = "build ended"
 
 // writeKind selects the fences that apply to a write.
@@ -37,9 +37,9 @@ const (
 	shardDeleted
 )
 
-// fence refuses late writes to sealed volumes, to complete or deleted shards, and to freed blocks that may be rebuilt. No record
-// will ever point at such a write, but its bytes would stay. An audit, a trim or a sweep raises each fence again after a restart,
-// so it is enough to remember recent fences in memory.
+// fence refuses late writes to sealed volumes, to complete or deleted shards, and to freed blocks that may be rebuilt.
+// No record will ever point at such a write, but its bytes would stay. An audit, a trim or a sweep raises each fence
+// again after a restart, so it is enough to remember recent fences in memory.
 type fence struct {
 	sealedVolumes *lru.Cache[shard.VolumeID, struct{}]
 	builtShards   *lru.Cache[shard.ID, struct{}]
@@ -58,7 +58,12 @@ func newFence() *fence {
 	deletedShards, _ := lru.New[shard.ID, struct{}](fenceCapacity)
 	builtShards, _ := lru.New[shard.ID, struct{}](fenceCapacity)
 	freedBlocks, _ := lru.New[shard.ID, shard.Ranges](fenceCapacity)
-	return &fence{sealedVolumes: sealedVolumes, builtShards: builtShards, deletedShards: deletedShards, freedBlocks: freedBlocks}
+	return &fence{
+		sealedVolumes: sealedVolumes,
+		builtShards:   builtShards,
+		deletedShards: deletedShards,
+		freedBlocks:   freedBlocks,
+	}
 }
 
 func (fence *fence) getLock(volume shard.VolumeID) *sync.RWMutex {

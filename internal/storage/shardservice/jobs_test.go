@@ -32,20 +32,36 @@ func newTestJob(t *testing.T) *testJob {
 	split := &testJob{Volume: storagetest.NewVolume(t, erasure.Nested, storagetest.WideProfile)}
 	row := split.AppendFullRow(jobChunkBlocks)
 	_, split.pending = split.PlanLayout(storagetest.NarrowProfile)
-	split.job = build.Job{Class: qos.ClassConversion, Span: row.Blocks, Rows: shard.RowSet{storagetest.DataSlots: {row.Blocks}}, BatchBlocks: jobChunkBlocks}
+	split.job = build.Job{
+		Class:       qos.ClassConversion,
+		Span:        row.Blocks,
+		Rows:        shard.RowSet{storagetest.DataSlots: {row.Blocks}},
+		BatchBlocks: jobChunkBlocks,
+	}
 	split.caller = split.Client.NewJobNodes(1, func() storage.BuildLayout { return *split.layout.Load() })
 	split.setFailedNodes()
 	return split
 }
 
 func (split *testJob) setFailedNodes(failedNodes ...int) {
-	split.layout.Store(&storage.BuildLayout{Sources: split.LocateShards(split.Shards, failedNodes...), Targets: split.LocateShards(split.pending), WaitsForSources: true})
+	split.layout.Store(
+		&storage.BuildLayout{
+			Sources:         split.LocateShards(split.Shards, failedNodes...),
+			Targets:         split.LocateShards(split.pending),
+			WaitsForSources: true,
+		},
+	)
 }
 
 // runJob submits the job unless the builder has it, and returns its final status.
 func (split *testJob) runJob(ctx context.Context, nonce uint64) (status build.Status, err error) {
 	for !status.IsFinished && err == nil {
-		status, err = split.caller.PollJob(ctx, split.Nodes[storagetest.DataSlots].Peer.ID, build.JobID{Nonce: nonce}, &split.job)
+		status, err = split.caller.PollJob(
+			ctx,
+			split.Nodes[storagetest.DataSlots].Peer.ID,
+			build.JobID{Nonce: nonce},
+			&split.job,
+		)
 	}
 	return status, err
 }
@@ -78,7 +94,11 @@ func TestConversionWaitsForASourceAndKeepsItsOtherInputs(t *testing.T) {
 	split.setFailedNodes()
 	status, err := split.runJob(t.Context(), 1)
 	require.NoError(t, err)
-	require.Equal(t, build.Status{ID: status.ID, EndBlock: jobChunkBlocks, IsFinished: true, InterruptedBlocks: jobChunkBlocks}, status)
+	require.Equal(
+		t,
+		build.Status{ID: status.ID, EndBlock: jobChunkBlocks, IsFinished: true, InterruptedBlocks: jobChunkBlocks},
+		status,
+	)
 	status, err = split.runJob(t.Context(), 2)
 	require.NoError(t, err)
 	require.EqualValues(t, jobChunkBlocks, status.NextBlock)
@@ -134,7 +154,11 @@ func TestJobThatMeetsAPunchedRowStoresNothingAndNamesItsBlocks(t *testing.T) {
 	require.ErrorIs(t, status.Report.Failure.DecodeError(), errkind.Corrupt)
 	require.Equal(t, shard.Ranges{split.job.Span}, status.Report.Blocks)
 	for _, id := range split.pending {
-		require.ErrorIs(t, split.GetNode(id).Store.Read(split.Context, id, shard.NewRanges(0, 1), shard.AllocateBuffer(1)), errkind.Corrupt)
+		require.ErrorIs(
+			t,
+			split.GetNode(id).Store.Read(split.Context, id, shard.NewRanges(0, 1), shard.AllocateBuffer(1)),
+			errkind.Corrupt,
+		)
 	}
 }
 
@@ -230,8 +254,16 @@ func TestRepairSkipsMissingRangeWithoutBisectingIt(t *testing.T) {
 	for _, id := range volume.ListShardsOn(0, 1, 2, 3) {
 		require.NoError(t, volume.GetNode(id).Store.Delete(id))
 	}
-	layout := storage.BuildLayout{Sources: volume.LocateShards(volume.Shards), Targets: volume.LocateShards(volume.PlanRepair(0))}
-	undecodable, err := volume.Client.RebuildBlocksOnNode(volume.Context, layout.Targets[0].Peer, layout, shard.RowSet{storagetest.DataSlots: {row.Blocks}})
+	layout := storage.BuildLayout{
+		Sources: volume.LocateShards(volume.Shards),
+		Targets: volume.LocateShards(volume.PlanRepair(0)),
+	}
+	undecodable, err := volume.Client.RebuildBlocksOnNode(
+		volume.Context,
+		layout.Targets[0].Peer,
+		layout,
+		shard.RowSet{storagetest.DataSlots: {row.Blocks}},
+	)
 	require.NoError(t, err)
 	require.Equal(t, shard.Ranges{row.Blocks}, undecodable)
 	for _, node := range volume.Nodes {
@@ -267,8 +299,18 @@ func TestGatewayWithAStaleMapCreatesShards(t *testing.T) {
 	volume := storagetest.NewVolume(t, erasure.Nested, storagetest.WideProfile)
 	target, ranges := volume.LocateShard(volume.Shards[0]), shard.NewRanges(0, 1)
 	target.Generation = 1
-	require.NoError(t, volume.Client.AnnounceGeneration(storage.WithRootLineage(volume.Context, storage.Lineage{}), target.Peer, 2))
-	writes, _ := storage.EncodeRow([]storage.Location{target}, ranges, []shard.Buffer{make(shard.Buffer, shard.GetBufferSize(1))})
-	require.NoError(t, volume.Client.WriteClientShards(volume.Context, target.Peer, writes[target.Peer], ranges[0], time.Minute))
+	require.NoError(
+		t,
+		volume.Client.AnnounceGeneration(storage.WithRootLineage(volume.Context, storage.Lineage{}), target.Peer, 2),
+	)
+	writes, _ := storage.EncodeRow(
+		[]storage.Location{target},
+		ranges,
+		[]shard.Buffer{make(shard.Buffer, shard.GetBufferSize(1))},
+	)
+	require.NoError(
+		t,
+		volume.Client.WriteClientShards(volume.Context, target.Peer, writes[target.Peer], ranges[0], time.Minute),
+	)
 	require.NoError(t, volume.Client.VerifyShard(volume.Context, target, ranges))
 }

@@ -17,7 +17,8 @@ type LineageGuard struct {
 	save func(head storage.Lineage) error
 
 	mutex sync.Mutex
-	// head is only ever replaced by the head of a lineage that extends it. Reading it needs no mutex, which a hung disk may hold.
+	// head is only ever replaced by the head of a lineage that extends it. Reading it needs no mutex, which a hung disk
+	// may hold.
 	head atomic.Pointer[storage.Lineage]
 	// needsSave is true while the disk holds an earlier head.
 	needsSave bool
@@ -27,8 +28,8 @@ type LineageGuard struct {
 	isCurrentIssuer map[uint64]bool
 }
 
-// admitCall refuses a lineage that does not extend the known head or may have regressed, and otherwise advances that head. It writes to the
-// disk only if the head has changed. A nil lineage is the empty one.
+// admitCall refuses a lineage that does not extend the known head or may have regressed, and otherwise advances that
+// head. It writes to the disk only if the head has changed. A nil lineage is the empty one.
 func (guard *LineageGuard) admitCall(lineage *storage.Lineage) error {
 	if lineage == nil {
 		lineage = &storage.Lineage{}
@@ -37,12 +38,21 @@ func (guard *LineageGuard) admitCall(lineage *storage.Lineage) error {
 	defer guard.mutex.Unlock()
 	known := *guard.head.Load()
 	if !lineage.Extends(known) {
-		return storage.ErrObsoleteLeader.Errorf("the caller's root has lineage head %x, which does not extend this node's head %x", lineage.GetHead(), known)
+		return storage.ErrObsoleteLeader.Errorf(
+			"the caller's root has lineage head %x, which does not extend this node's head %x",
+			lineage.GetHead(),
+			known,
+		)
 	}
 	if lineage.HasLostMoves(known) && !guard.isCurrentIssuer[lineage.IssuerID] {
-		return storage.ErrObsoleteLeader.Errorf("the caller's root has counted %d moved bytes, and this node has seen a count of %d", lineage.MovedBytes, known.MovedBytes)
+		return storage.ErrObsoleteLeader.Errorf(
+			"the caller's root has counted %d moved bytes, and this node has seen a count of %d",
+			lineage.MovedBytes,
+			known.MovedBytes,
+		)
 	}
-	if guard.advanceHead(*lineage); guard.needsSave {
+	guard.advanceHead(*lineage)
+	if guard.needsSave {
 		guard.saveHead()
 	}
 	return nil
@@ -57,7 +67,8 @@ func (guard *LineageGuard) advanceHead(lineage storage.Lineage) {
 	}
 }
 
-// saveHead requires guard.mutex. A failure refuses no call, which may be the deletion that a full disk needs. The next call repeats the save.
+// saveHead requires guard.mutex. A failure refuses no call, which may be the deletion that a full disk needs. The next
+// call repeats the save.
 func (guard *LineageGuard) saveHead() {
 	err := guard.save(*guard.head.Load())
 	guard.needsSave, guard.savedAt = err != nil, time.Now()
@@ -76,8 +87,8 @@ func NewLineageGuard(head storage.Lineage, save func(head storage.Lineage) error
 // GetLineageHead returns the head of the latest root lineage that the node has admitted.
 func (service *Service) GetLineageHead() storage.Lineage { return *service.lineage.head.Load() }
 
-// RecordProbedLineage raises the node's count of moved bytes, so that a node which has only received moved rows can defend them
-// against a regressed root. It accepts no new token, and does not wait for the disk.
+// RecordProbedLineage raises the node's count of moved bytes, so that a node which has only received moved rows can
+// defend them against a regressed root. It accepts no new token, and does not wait for the disk.
 func (service *Service) RecordProbedLineage(lineage storage.Lineage) {
 	guard := service.lineage
 	if !guard.mutex.TryLock() {

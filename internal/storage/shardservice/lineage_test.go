@@ -75,7 +75,13 @@ func newGuardedVolume(t *testing.T, head storage.Lineage, store *headStore) *sto
 	node := volume.Nodes[0]
 	node.Close()
 	node.Endpoint = rpctest.StartEndpoint(t, volume.Credentials, topology.Peer{ID: node.Peer.ID})
-	node.Service = shardservice.Register(node.Server, node.Client, node.Peer.ID, node.Store, shardservice.NewLineageGuard(head, store.saveHead))
+	node.Service = shardservice.Register(
+		node.Server,
+		node.Client,
+		node.Peer.ID,
+		node.Store,
+		shardservice.NewLineageGuard(head, store.saveHead),
+	)
 	volume.AppendFullRow(2)
 	return volume
 }
@@ -95,7 +101,12 @@ func TestNodeRefusesEveryDestructiveCallOfObsoleteLeader(t *testing.T) {
 		require.ErrorIs(t, volume.Client.PunchRanges(ctx, location, shard.NewRanges(0, 1)), storage.ErrObsoleteLeader, name)
 		require.ErrorIs(t, volume.Client.AuditShard(ctx, location, nil), storage.ErrObsoleteLeader, name)
 		require.ErrorIs(t, volume.Client.DeleteShard(ctx, location), storage.ErrObsoleteLeader, name)
-		require.ErrorIs(t, volume.Client.ReserveSpace(ctx, location, shard.RepairUse, shard.BlockSize), storage.ErrObsoleteLeader, name)
+		require.ErrorIs(
+			t,
+			volume.Client.ReserveSpace(ctx, location, shard.RepairUse, shard.BlockSize),
+			storage.ErrObsoleteLeader,
+			name,
+		)
 	}
 	// The survey of a restore has no lineage.
 	allocated, err := volume.Client.ListAllocatedRanges(volume.Context, location)
@@ -115,7 +126,11 @@ func TestNodeSavesEachLineageHeadOnce(t *testing.T) {
 	volume := newGuardedVolume(t, storage.Lineage{}, store)
 	location := volume.LocateShard(volume.Shards[0])
 	listShards := func(lineage storage.Lineage) error {
-		_, err := volume.Client.ListShards(storage.WithRootLineage(volume.Context, lineage), location.Peer, shardstore.AllTablets)
+		_, err := volume.Client.ListShards(
+			storage.WithRootLineage(volume.Context, lineage),
+			location.Peer,
+			shardstore.AllTablets,
+		)
 		return err
 	}
 	require.NoError(t, listShards(newLineage(0, 10, 20)))
@@ -139,7 +154,11 @@ func TestNodeAdmitsALowerCountOfMovedBytesOnlyFromARootThatHasShownItsOwn(t *tes
 		return storage.Lineage{Tokens: []uint64{10}, MovedBytes: movedBytes, IssuerID: issuerID}
 	}
 	punchBlock := func(lineage storage.Lineage) error {
-		return volume.Client.PunchRanges(storage.WithRootLineage(volume.Context, lineage), volume.LocateShard(volume.Shards[0]), shard.NewRanges(0, 1))
+		return volume.Client.PunchRanges(
+			storage.WithRootLineage(volume.Context, lineage),
+			volume.LocateShard(volume.Shards[0]),
+			shard.NewRanges(0, 1),
+		)
 	}
 	volume.Nodes[0].Service.RecordProbedLineage(storage.Lineage{Tokens: []uint64{20}, MovedBytes: 900, IssuerID: 2})
 	volume.Nodes[0].Service.RecordProbedLineage(newCount(1, 100))

@@ -22,7 +22,10 @@ func (service *Service) punchRanges(ctx context.Context, request storage.PunchRe
 		service.fence.addFreedBlocks(request.Shard, request.Ranges)
 	}
 	for batch := range slices.Chunk(request.Ranges, punchBatchRanges) {
-		if err := service.scheduler.RunOperation(ctx, func() error { return service.store.Punch(ctx, request.Shard, batch) }); err != nil {
+		if err := service.scheduler.RunOperation(
+			ctx,
+			func() error { return service.store.Punch(ctx, request.Shard, batch) },
+		); err != nil {
 			return struct{}{}, err
 		}
 	}
@@ -49,7 +52,10 @@ func (service *Service) listShards(_ context.Context, request storage.ListReques
 	return service.store.ListShards(request.TabletID)
 }
 
-func (service *Service) inspectShard(ctx context.Context, request storage.InspectRequest) (storage.InspectReport, error) {
+func (service *Service) inspectShard(
+	ctx context.Context,
+	request storage.InspectRequest,
+) (storage.InspectReport, error) {
 	if request.IsSealing {
 		if err := service.lineage.admitCall(request.RootLineage); err != nil {
 			return storage.InspectReport{}, err
@@ -63,7 +69,8 @@ func (service *Service) inspectShard(ctx context.Context, request storage.Inspec
 	var report storage.InspectReport
 	err := service.scheduler.RunOperation(ctx, func() (err error) {
 		report.Allocated, report.WithoutChecksums, err = service.store.InspectAllocation(request.Shard)
-		// No repair rebuilds a missing shard without live rows, so only the caller's punch removes its records from the journal.
+		// No repair rebuilds a missing shard without live rows, so only the caller's punch removes its records from the
+		// journal.
 		if request.IsSealing && len(report.Allocated) == 0 && report.Allocated.ComputeDigest() == request.ExpectedDigest {
 			report.Allocated = service.store.ListRetainedRanges(request.Shard)
 			report.WithoutChecksums = report.Allocated
@@ -96,14 +103,21 @@ func (service *Service) signShard(ctx context.Context, request storage.Signature
 func (service *Service) verifySamples(ctx context.Context, request storage.SampleRequest) (struct{}, error) {
 	owner := &shard.Arena{BlockCount: request.Ranges.CountBlocks()}
 	if owner.BlockCount < 1 || owner.BlockCount > storage.MaxSampleBlocks {
-		return struct{}{}, errkind.Invalid.Errorf("a sample of %d blocks is outside the range 1 to %d", owner.BlockCount, storage.MaxSampleBlocks)
+		return struct{}{}, errkind.Invalid.Errorf(
+			"a sample of %d blocks is outside the range 1 to %d",
+			owner.BlockCount,
+			storage.MaxSampleBlocks,
+		)
 	}
 	defer owner.ReleaseBuffers()
 	_, err := service.readSource(qos.WithClass(ctx, qos.ClassConversion), owner, request.Shard, request.Ranges)
 	return struct{}{}, err
 }
 
-func (service *Service) listUnwrittenRanges(ctx context.Context, request storage.ListUnwrittenRequest) (unwritten shard.Ranges, err error) {
+func (service *Service) listUnwrittenRanges(
+	ctx context.Context,
+	request storage.ListUnwrittenRequest,
+) (unwritten shard.Ranges, err error) {
 	err = service.scheduler.RunOperation(ctx, func() (err error) {
 		unwritten, err = service.store.ListUnwrittenRanges(ctx, request.Shard, request.Ranges)
 		return err
@@ -111,16 +125,27 @@ func (service *Service) listUnwrittenRanges(ctx context.Context, request storage
 	return unwritten, err
 }
 
-// reserveSpace keeps an obsolete leader from building, because a build takes a lease on each target before its first write.
+// reserveSpace keeps an obsolete leader from building, because a build takes a lease on each target before its first
+// write.
 func (service *Service) reserveSpace(_ context.Context, request storage.ReserveRequest) (struct{}, error) {
 	if err := service.lineage.admitCall(request.RootLineage); err != nil {
 		return struct{}{}, err
 	}
-	if err := service.store.ReserveSpace(request.Shard, request.Use, request.PayloadBytes); err != nil || request.PayloadBytes == 0 {
+	if err := service.store.ReserveSpace(
+		request.Shard,
+		request.Use,
+		request.PayloadBytes,
+	); err != nil ||
+		request.PayloadBytes == 0 {
 		return struct{}{}, err
 	}
 	// With the file, a job continues after a restart or a return of this node; see AnnounceGeneration.
-	return struct{}{}, service.fence.runWrite(request.Shard, holeWrite, nil, func() error { return service.store.CreateShardFile(request.Shard) })
+	return struct{}{}, service.fence.runWrite(
+		request.Shard,
+		holeWrite,
+		nil,
+		func() error { return service.store.CreateShardFile(request.Shard) },
+	)
 }
 
 // adoptGeneration also accepts a lower generation, which a restore of the metadata can cause.

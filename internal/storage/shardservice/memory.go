@@ -59,7 +59,12 @@ func (service *Service) acquireTransferMemory(ctx context.Context, byteCount int
 }
 
 // withArena runs work once the transfer budget has capacity for bufferCount buffers of ranges.
-func (service *Service) withArena(ctx context.Context, ranges shard.Ranges, bufferCount int, work func(*shard.Arena) error) error {
+func (service *Service) withArena(
+	ctx context.Context,
+	ranges shard.Ranges,
+	bufferCount int,
+	work func(*shard.Arena) error,
+) error {
 	owner := &shard.Arena{BlockCount: ranges.CountBlocks()}
 	if err := storage.ValidateBlockCount(owner.BlockCount); err != nil {
 		return err

@@ -35,23 +35,36 @@ func (service *Service) readShard(ctx context.Context, id shard.ID, ranges shard
 
 // readSlices gives each slice a buffer of its own, because the tags of a buffer follow all of its blocks.
 func (service *Service) readSlices(
-	ctx context.Context, id shard.ID, ranges shard.Ranges, buffer shard.Buffer, read func(context.Context, shard.ID, shard.Ranges, shard.Buffer) error,
+	ctx context.Context,
+	id shard.ID,
+	ranges shard.Ranges,
+	buffer shard.Buffer,
+	read func(context.Context, shard.ID, shard.Ranges, shard.Buffer) error,
 ) error {
-	return service.runTransfer(ctx, scheduler.Transfer{Shard: id, Ranges: ranges, IsRead: true}, func(position, blockCount int64) error {
-		sliceRanges, slice := ranges, buffer
-		if blockCount < int64(buffer.CountBlocks()) {
-			_, remaining := ranges.SplitAt(position)
-			sliceRanges, _ = remaining.SplitAt(blockCount)
-			slice = shard.AllocateBuffer(blockCount)
-			defer shard.ReleaseBuffers(slice)
-			defer buffer.CopyBlocks(int(position), slice)
-		}
-		return service.disk.runTransfer(ctx, func() error { return read(ctx, id, sliceRanges, slice) })
-	})
+	return service.runTransfer(
+		ctx,
+		scheduler.Transfer{Shard: id, Ranges: ranges, IsRead: true},
+		func(position, blockCount int64) error {
+			sliceRanges, slice := ranges, buffer
+			if blockCount < int64(buffer.CountBlocks()) {
+				_, remaining := ranges.SplitAt(position)
+				sliceRanges, _ = remaining.SplitAt(blockCount)
+				slice = shard.AllocateBuffer(blockCount)
+				defer shard.ReleaseBuffers(slice)
+				defer buffer.CopyBlocks(int(position), slice)
+			}
+			return service.disk.runTransfer(ctx, func() error { return read(ctx, id, sliceRanges, slice) })
+		},
+	)
 }
 
 // writeShard durably stores buffer at request.Ranges of a local shard, in the slices that the scheduler allows.
-func (service *Service) writeShard(ctx context.Context, id shard.ID, request storage.WriteRequest, buffer shard.Buffer) error {
+func (service *Service) writeShard(
+	ctx context.Context,
+	id shard.ID,
+	request storage.WriteRequest,
+	buffer shard.Buffer,
+) error {
 	kind, ranges := getWriteKind(request, qos.GetClass(ctx)), request.Ranges
 	write := service.store.NewSlicedWrite(id, ranges, buffer)
 	return service.runTransfer(ctx, scheduler.Transfer{Shard: id, Ranges: ranges}, func(position, blockCount int64) error {
@@ -65,7 +78,12 @@ func (service *Service) writeShard(ctx context.Context, id shard.ID, request sto
 }
 
 // readTimedSlice reads from the store, and updates hasSlowReads in a repair.
-func (service *Service) readTimedSlice(ctx context.Context, id shard.ID, ranges shard.Ranges, buffer shard.Buffer) error {
+func (service *Service) readTimedSlice(
+	ctx context.Context,
+	id shard.ID,
+	ranges shard.Ranges,
+	buffer shard.Buffer,
+) error {
 	if qos.GetClass(ctx) == qos.ClassRepair {
 		defer func(startedAt time.Time) {
 			service.hasSlowReads.Store(time.Since(startedAt) >= storage.SlowReadDuration)

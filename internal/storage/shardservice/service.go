@@ -1,8 +1,8 @@
 // Package shardservice serves the shards of one storage node, and runs its build jobs.
 //
 // A write is acknowledged once it is durable. A call that destroys data needs the lineage of the current root, and a
-// fence refuses writes that arrive after a seal, the end of a build or a deletion. Each traffic class has its own memory
-// budget, so throttled work never holds memory that a client waits for.
+// fence refuses writes that arrive after a seal, the end of a build or a deletion. Each traffic class has its own
+// memory budget, so throttled work never holds memory that a client waits for.
 package shardservice
 
 import (
@@ -55,7 +55,13 @@ func newService(client *rpc.Client, self topology.NodeID, store *shardstore.Stor
 }
 
 // Register makes server serve the shards of store as the node self.
-func Register(server *rpc.Server, client *rpc.Client, self topology.NodeID, store *shardstore.Store, lineage *LineageGuard) *Service {
+func Register(
+	server *rpc.Server,
+	client *rpc.Client,
+	self topology.NodeID,
+	store *shardstore.Store,
+	lineage *LineageGuard,
+) *Service {
 	service := newService(client, self, store, lineage)
 	storage.ReadMethod.HandleStream(server, service.handleRead)
 	storage.WriteMethod.HandleStream(server, service.handleWrite)

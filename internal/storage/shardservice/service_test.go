@@ -27,7 +27,13 @@ func writeBlock(volume *storagetest.Volume, class qos.Class, id shard.ID, blockI
 	ranges, buffer := shard.NewRanges(blockIndex, 1), make(shard.Buffer, shard.GetBufferSize(1))
 	buffer[0] = 1
 	buffer.SetDataTags(id.Volume, id.Role, ranges)
-	return volume.Client.WriteShards(qos.WithClass(volume.Context, class), volume.GetNode(id).Peer, []shard.ID{id}, ranges, []shard.Buffer{buffer})
+	return volume.Client.WriteShards(
+		qos.WithClass(volume.Context, class),
+		volume.GetNode(id).Peer,
+		[]shard.ID{id},
+		ranges,
+		[]shard.Buffer{buffer},
+	)
 }
 
 func auditShard(volume *storagetest.Volume, id shard.ID) error {
@@ -137,7 +143,13 @@ func TestWriteRefusesInvalidBuffers(t *testing.T) {
 		for _, blockCount := range blockCounts {
 			buffers = append(buffers, make(shard.Buffer, shard.GetBufferSize(blockCount)))
 		}
-		return volume.Client.WriteShards(volume.Context, volume.Nodes[nodeIndex].Peer, volume.ListShardsOn(nodeIndex), shard.NewRanges(0, 1), buffers)
+		return volume.Client.WriteShards(
+			volume.Context,
+			volume.Nodes[nodeIndex].Peer,
+			volume.ListShardsOn(nodeIndex),
+			shard.NewRanges(0, 1),
+			buffers,
+		)
 	}
 	require.ErrorIs(t, writeBuffers(0, 1), errkind.Corrupt)
 	require.ErrorIs(t, writeBuffers(12, 1), errkind.Invalid)
@@ -148,7 +160,12 @@ func TestWriteRefusesInvalidBuffers(t *testing.T) {
 
 func TestAuditPunchesJournaledBlocksOfShardWithoutLiveRows(t *testing.T) {
 	ctx, disk, id := qos.WithClass(t.Context(), qos.ClassClient), memfs.New(), shard.ID{Volume: storagetest.VolumeID}
-	options := shardstore.Options{Directory: storagetest.ShardDirectory, JournalDirectory: "journal", ReservedBytes: 8 << 20, FileSystem: disk}
+	options := shardstore.Options{
+		Directory:        storagetest.ShardDirectory,
+		JournalDirectory: "journal",
+		ReservedBytes:    8 << 20,
+		FileSystem:       disk,
+	}
 	crashed, err := shardstore.Open(options)
 	require.NoError(t, err)
 	for _, blockIndex := range []int64{4, 0, 1} {
@@ -165,7 +182,13 @@ func TestAuditPunchesJournaledBlocksOfShardWithoutLiveRows(t *testing.T) {
 
 	credentials := rpctest.NewCredentials(t)
 	node := rpctest.StartEndpoint(t, credentials, topology.Peer{ID: 1})
-	shardservice.Register(node.Server, node.Client, node.Peer.ID, store, shardservice.NewLineageGuard(storage.Lineage{}, func(storage.Lineage) error { return nil }))
+	shardservice.Register(
+		node.Server,
+		node.Client,
+		node.Peer.ID,
+		store,
+		shardservice.NewLineageGuard(storage.Lineage{}, func(storage.Lineage) error { return nil }),
+	)
 	client := shardclient.New(rpctest.StartEndpoint(t, credentials, topology.Peer{ID: storagetest.GatewayID}).Client)
 	ctx, location := storage.WithRootLineage(ctx, storage.Lineage{}), storage.Location{Peer: node.Peer, Shard: id}
 
@@ -182,7 +205,12 @@ func TestAuditPunchesJournaledBlocksOfShardWithoutLiveRows(t *testing.T) {
 
 func TestOnlySweepListsShardsWithoutFiles(t *testing.T) {
 	ctx, disk, id := qos.WithClass(t.Context(), qos.ClassClient), memfs.New(), shard.ID{Volume: storagetest.VolumeID}
-	options := shardstore.Options{Directory: storagetest.ShardDirectory, JournalDirectory: "journal", ReservedBytes: 8 << 20, FileSystem: disk}
+	options := shardstore.Options{
+		Directory:        storagetest.ShardDirectory,
+		JournalDirectory: "journal",
+		ReservedBytes:    8 << 20,
+		FileSystem:       disk,
+	}
 	crashed, err := shardstore.Open(options)
 	require.NoError(t, err)
 	ranges, buffer := shard.NewRanges(0, 1), make(shard.Buffer, shard.GetBufferSize(1))
@@ -197,7 +225,13 @@ func TestOnlySweepListsShardsWithoutFiles(t *testing.T) {
 
 	credentials := rpctest.NewCredentials(t)
 	node := rpctest.StartEndpoint(t, credentials, topology.Peer{ID: 1})
-	shardservice.Register(node.Server, node.Client, node.Peer.ID, store, shardservice.NewLineageGuard(storage.Lineage{}, func(storage.Lineage) error { return nil }))
+	shardservice.Register(
+		node.Server,
+		node.Client,
+		node.Peer.ID,
+		store,
+		shardservice.NewLineageGuard(storage.Lineage{}, func(storage.Lineage) error { return nil }),
+	)
 	client := shardclient.New(rpctest.StartEndpoint(t, credentials, topology.Peer{ID: storagetest.GatewayID}).Client)
 	sweepContext := storage.WithRootLineage(ctx, storage.Lineage{})
 

@@ -93,7 +93,10 @@ func TestThrottledBuilderIsNotDisconnected(t *testing.T) {
 	t.Parallel()
 	volume := storagetest.NewVolume(t, erasure.Nested, storagetest.WideProfile)
 	row := newLargestRow(volume)
-	require.NoError(t, volume.Nodes[0].Store.Write(volume.Context, volume.Shards[0], shard.Ranges{row.Blocks}, row.Chunks[0]))
+	require.NoError(
+		t,
+		volume.Nodes[0].Store.Write(volume.Context, volume.Shards[0], shard.Ranges{row.Blocks}, row.Chunks[0]),
+	)
 	volume.Rows = []storagetest.Row{row}
 	for _, builder := range volume.Nodes[storagetest.SlotCount:] {
 		builder.Meter.SetLimit(qos.ClassConversion, 64<<10)
@@ -203,7 +206,12 @@ func TestHungDiskBoundsItsCallsAndRefusesTheRest(t *testing.T) {
 			}
 			// A write that was admitted may not have reached the file system yet.
 			expectedCount := int64(min(shardCount, maxBlockedCount))
-			assert.Eventually(t, func() bool { return blockedCount.Load() >= expectedCount }, stallTestTimeout, 10*time.Millisecond)
+			assert.Eventually(
+				t,
+				func() bool { return blockedCount.Load() >= expectedCount },
+				stallTestTimeout,
+				10*time.Millisecond,
+			)
 			require.Equal(t, expectedCount, blockedCount.Load(), "blocked file system calls")
 		})
 	}

@@ -17,7 +17,12 @@ import (
 	"restripe/internal/storage"
 )
 
-func (service *Service) readSource(ctx context.Context, owner *shard.Arena, id shard.ID, ranges shard.Ranges) (shard.Buffer, error) {
+func (service *Service) readSource(
+	ctx context.Context,
+	owner *shard.Arena,
+	id shard.ID,
+	ranges shard.Ranges,
+) (shard.Buffer, error) {
 	buffer := owner.AllocateBuffer()
 	err := service.readSlices(ctx, id, ranges, buffer, service.readTimedSlice)
 	if err == nil {
@@ -25,14 +30,22 @@ func (service *Service) readSource(ctx context.Context, owner *shard.Arena, id s
 	}
 	if errors.Is(err, errkind.Corrupt) && qos.GetClass(ctx) == qos.ClassRepair {
 		corruptBlocks := service.listCorruptBlocks(ctx, id, ranges)
-		return buffer, &storage.CorruptSourceError{Shard: id, LacksAllBlocks: corruptBlocks.CountBlocks() == ranges.CountBlocks(), CorruptBlocks: corruptBlocks}
+		return buffer, &storage.CorruptSourceError{
+			Shard:          id,
+			LacksAllBlocks: corruptBlocks.CountBlocks() == ranges.CountBlocks(),
+			CorruptBlocks:  corruptBlocks,
+		}
 	}
 	return buffer, attributeCorruption(id, err)
 }
 
-// listCorruptBlocks locates the damage in ranges, whose read has failed. That spares a builder a bisection, in which it would
-// fetch every other source once per level.
-func (service *Service) listCorruptBlocks(ctx context.Context, id shard.ID, ranges shard.Ranges) (corruptBlocks shard.Ranges) {
+// listCorruptBlocks locates the damage in ranges, whose read has failed. That spares a builder a bisection, in which it
+// would fetch every other source once per level.
+func (service *Service) listCorruptBlocks(
+	ctx context.Context,
+	id shard.ID,
+	ranges shard.Ranges,
+) (corruptBlocks shard.Ranges) {
 	const maxPartCount = 16
 	if ranges.CountBlocks() <= 1 {
 		return ranges
@@ -49,7 +62,12 @@ func (service *Service) listCorruptBlocks(ctx context.Context, id shard.ID, rang
 }
 
 // readSourcePayload is readSource without the checksums, for a client read.
-func (service *Service) readSourcePayload(ctx context.Context, owner *shard.Arena, id shard.ID, ranges shard.Ranges) (shard.Buffer, error) {
+func (service *Service) readSourcePayload(
+	ctx context.Context,
+	owner *shard.Arena,
+	id shard.ID,
+	ranges shard.Ranges,
+) (shard.Buffer, error) {
 	buffer := owner.AllocateBuffer()
 	err := service.readSlices(ctx, id, ranges, buffer, service.store.ReadPayload)
 	return buffer, attributeCorruption(id, err)
@@ -63,7 +81,11 @@ func attributeCorruption(id shard.ID, err error) error {
 }
 
 // ReadCombination returns the sum of request.Terms in a buffer of owner, and their sum over the tags of request.Unread.
-func (service *Service) ReadCombination(ctx context.Context, owner *shard.Arena, request storage.ReadRequest) (shard.Buffer, shard.TagSum, error) {
+func (service *Service) ReadCombination(
+	ctx context.Context,
+	owner *shard.Arena,
+	request storage.ReadRequest,
+) (shard.Buffer, shard.TagSum, error) {
 	sources, coefficients := make([]shard.Buffer, len(request.Terms)), make([]byte, len(request.Terms))
 	readSource := service.readSource
 	if request.IsPayloadOnly {
@@ -81,7 +103,10 @@ func (service *Service) ReadCombination(ctx context.Context, owner *shard.Arena,
 }
 
 // sumUnreadTags returns the combination of request.Terms over the tags of request.Unread.
-func (service *Service) sumUnreadTags(ctx context.Context, request storage.ReadRequest) (combined shard.TagSum, err error) {
+func (service *Service) sumUnreadTags(
+	ctx context.Context,
+	request storage.ReadRequest,
+) (combined shard.TagSum, err error) {
 	if len(request.Unread) == 0 {
 		return combined, nil
 	}
@@ -106,7 +131,11 @@ func (service *Service) sumUnreadTags(ctx context.Context, request storage.ReadR
 }
 
 // readUnlessCached answers a conversion from the cache if an earlier call for the same input has failed.
-func (service *Service) readUnlessCached(ctx context.Context, owner *shard.Arena, request storage.ReadRequest) (shard.Buffer, shard.TagSum, error) {
+func (service *Service) readUnlessCached(
+	ctx context.Context,
+	owner *shard.Arena,
+	request storage.ReadRequest,
+) (shard.Buffer, shard.TagSum, error) {
 	if qos.GetClass(ctx) == qos.ClassConversion {
 		if buffer := service.inputs.TakeInput(request.Terms, request.Ranges); buffer != nil {
 			owner.AdoptBuffer(buffer)
@@ -116,7 +145,12 @@ func (service *Service) readUnlessCached(ctx context.Context, owner *shard.Arena
 	return service.ReadCombination(ctx, owner, request)
 }
 
-func (service *Service) handleRead(ctx context.Context, request storage.ReadRequest, _ io.Reader, respond rpc.Responder[storage.SourceReport]) error {
+func (service *Service) handleRead(
+	ctx context.Context,
+	request storage.ReadRequest,
+	_ io.Reader,
+	respond rpc.Responder[storage.SourceReport],
+) error {
 	if len(request.Terms) == 0 {
 		return errkind.Invalid.Errorf("the read request has no terms")
 	}
@@ -133,16 +167,25 @@ func (service *Service) handleRead(ctx context.Context, request storage.ReadRequ
 			return err
 		}
 		err = service.exchangeWithCaller(ctx, request.Builder, func() error {
-			return respond(storage.SourceReport{UnreadTags: unreadTags, HasSlowReads: service.hasSlowReads.Load()}, rpc.NewPayload(sum))
+			return respond(
+				storage.SourceReport{UnreadTags: unreadTags, HasSlowReads: service.hasSlowReads.Load()},
+				rpc.NewPayload(sum),
+			)
 		})
-		if err != nil && qos.GetClass(ctx) == qos.ClassConversion && service.inputs.AddInput(request.Terms, request.Ranges, sum) {
+		if err != nil && qos.GetClass(ctx) == qos.ClassConversion &&
+			service.inputs.AddInput(request.Terms, request.Ranges, sum) {
 			owner.DetachBuffer(sum)
 		}
 		return err
 	})
 }
 
-func (service *Service) handleWrite(ctx context.Context, request storage.WriteRequest, payload io.Reader, respond rpc.Responder[storage.SourceReport]) error {
+func (service *Service) handleWrite(
+	ctx context.Context,
+	request storage.WriteRequest,
+	payload io.Reader,
+	respond rpc.Responder[storage.SourceReport],
+) error {
 	if err := cmp.Or(request.Validate(), service.newTokenVerifier(ctx).verifyWrite(request)); err != nil {
 		return err
 	}
@@ -179,7 +222,12 @@ func (service *Service) handleWrite(ctx context.Context, request storage.WriteRe
 }
 
 // WriteOutputs reads each local source once, computes the outputs, and syncs them concurrently.
-func (service *Service) WriteOutputs(ctx context.Context, owner *shard.Arena, request storage.WriteRequest, values []shard.Buffer) error {
+func (service *Service) WriteOutputs(
+	ctx context.Context,
+	owner *shard.Arena,
+	request storage.WriteRequest,
+	values []shard.Buffer,
+) error {
 	inputs := slices.Clone(values)
 	columns := map[shard.ID]int{}
 	for _, output := range request.Outputs {
@@ -223,7 +271,12 @@ func (service *Service) WriteOutputs(ctx context.Context, owner *shard.Arena, re
 	return cmp.Or(err, writes.Wait())
 }
 
-func (service *Service) handleSharedRead(ctx context.Context, request storage.SharedReadRequest, _ io.Reader, respond rpc.Responder[struct{}]) error {
+func (service *Service) handleSharedRead(
+	ctx context.Context,
+	request storage.SharedReadRequest,
+	_ io.Reader,
+	respond rpc.Responder[struct{}],
+) error {
 	verifier, write := service.newTokenVerifier(ctx), request.Write
 	err := cmp.Or(write.Validate(), verifier.verifyWrite(write), verifier.verifyTerms(write.Token, request.Terms))
 	if err != nil {
@@ -246,7 +299,11 @@ func (service *Service) handleSharedRead(ctx context.Context, request storage.Sh
 }
 
 // ReadAndDerive returns the sum of the terms once the outputs are durable.
-func (service *Service) ReadAndDerive(ctx context.Context, owner *shard.Arena, request storage.SharedReadRequest) (shard.Buffer, error) {
+func (service *Service) ReadAndDerive(
+	ctx context.Context,
+	owner *shard.Arena,
+	request storage.SharedReadRequest,
+) (shard.Buffer, error) {
 	write := request.Write
 	sources, sumRow := make([]shard.Buffer, len(request.Terms)), make([]byte, len(request.Terms))
 	for index, term := range request.Terms {

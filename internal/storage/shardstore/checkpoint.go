@@ -18,8 +18,8 @@ import (
 // syncs one file at a time, so that client I/O does not queue behind all of them.
 const checkpointInterval = 20 * time.Second
 
-// checkpointSliceBlocks bounds what a checkpoint gives the disk at once. Staged rows put most of a journal file into one
-// shard, and one sync of that delayed the reads of a hard disk by over 100 ms. See journal/small-objects.md.
+// checkpointSliceBlocks bounds what a checkpoint gives the disk at once. Staged rows put most of a journal file into
+// one shard, and one sync of that delayed the reads of a hard disk by over 100 ms. See journal/small-objects.md.
 const checkpointSliceBlocks = 256
 
 var allBlocks = shard.NewRanges(0, math.MaxInt64)
@@ -105,7 +105,8 @@ func (journal *journal) runCheckpoint(includesActive bool) (failures shardErrors
 	var closed []*journalSegment
 	journal.appendMutex.Lock()
 	for _, segment := range journal.segments {
-		if segment.isClosed = segment.isClosed || includesActive && len(segment.shards) > 0; segment.isClosed {
+		segment.isClosed = segment.isClosed || includesActive && len(segment.shards) > 0
+		if segment.isClosed {
 			closed = append(closed, segment)
 		}
 	}
@@ -136,7 +137,11 @@ func (store *Store) EraseJournal() error {
 	for _, segment := range journal.segments {
 		err = errors.Join(err, journal.eraseSegment(segment, failures))
 	}
-	return wrapError("erase the journal of", store.path, errors.Join(store.health.observeError(err), failures.joinErrors()))
+	return wrapError(
+		"erase the journal of",
+		store.path,
+		errors.Join(store.health.observeError(err), failures.joinErrors()),
+	)
 }
 
 func (journal *journal) eraseSegment(segment *journalSegment, failures shardErrors) error {
@@ -213,7 +218,11 @@ func (journal *journal) loadSegment(segment *journalSegment) error {
 
 // replayShards collects the records of the shards that are keys of stale, and writes them to their files again.
 // Only the shards for which that fails remain in stale.
-func (journal *journal) replayShards(segment *journalSegment, stale map[shard.ID][]journalRecord, failures shardErrors) error {
+func (journal *journal) replayShards(
+	segment *journalSegment,
+	stale map[shard.ID][]journalRecord,
+	failures shardErrors,
+) error {
 	if len(stale) == 0 {
 		return nil
 	}
@@ -277,7 +286,8 @@ func (store *Store) syncCachedChanges(id shard.ID, cached cacheState) error {
 	})
 }
 
-// replayRecords never creates a file. It existed durably before its first record, so a missing one has been deleted or is on another disk.
+// replayRecords never creates a file. It existed durably before its first record, so a missing one has been deleted or
+// is on another disk.
 func (store *Store) replayRecords(id shard.ID, records []journalRecord) error {
 	return store.handles.runWithFile(id, false, func(file *shardFile) error {
 		return file.commitChange(func() error {

@@ -94,7 +94,10 @@ func TestReadErrorKinds(t *testing.T) {
 	for errno, expectedKind := range expectedKinds {
 		for _, operation := range []memfs.Operation{memfs.OperationOpen, memfs.OperationRead} {
 			fileSystem := memfs.New()
-			require.NoError(t, writeBlocks(clientContext, openStore(t, newMemoryOptions(fileSystem)), dataID, shard.NewRanges(0, 1)))
+			require.NoError(
+				t,
+				writeBlocks(clientContext, openStore(t, newMemoryOptions(fileSystem)), dataID, shard.NewRanges(0, 1)),
+			)
 			store := openStore(t, newMemoryOptions(fileSystem))
 			fileSystem.SetInjector(failOperation(operation, errno))
 			requireKind(t, expectedKind, readBlocks(clientContext, store, dataID, shard.NewRanges(0, 1)))

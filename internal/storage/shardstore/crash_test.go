@@ -109,7 +109,11 @@ func TestFaultAtEveryCallLosesNoAcknowledgedWrite(t *testing.T) {
 }
 
 // runWithFaultAtEveryCall calls scenario once per kind of fault and file system call, and verify after a final crash.
-func runWithFaultAtEveryCall(t *testing.T, minCallCount int, scenario func(*memfs.FileSystem) (verify func(*testing.T))) {
+func runWithFaultAtEveryCall(
+	t *testing.T,
+	minCallCount int,
+	scenario func(*memfs.FileSystem) (verify func(*testing.T)),
+) {
 	faults := map[string]func(*memfs.FileSystem) error{
 		"crash":  func(fileSystem *memfs.FileSystem) error { fileSystem.Crash(); return nil },
 		"EIO":    func(*memfs.FileSystem) error { return syscall.EIO },
@@ -151,12 +155,20 @@ func TestWriteSyncsDirectoryEntryOfKilledProcess(t *testing.T) {
 	requireKind(t, errkind.Corrupt, readBlocks(clientContext, store, dataID, shard.NewRanges(0, 1)))
 	require.NoError(t, writeBlocks(clientContext, store, dataID, shard.NewRanges(0, 1)))
 	fileSystem.Crash()
-	require.NoError(t, readBlocks(clientContext, openStore(t, newMemoryOptions(fileSystem)), dataID, shard.NewRanges(0, 1)))
+	require.NoError(
+		t,
+		readBlocks(clientContext, openStore(t, newMemoryOptions(fileSystem)), dataID, shard.NewRanges(0, 1)),
+	)
 }
 
 // runWritesDuringSync blocks the sync of a write of block 0, runs one write for each of the blocks [1,writeCount),
 // and then ends that sync with syncErr. It returns the error of each write and the number of syncs.
-func runWritesDuringSync(t *testing.T, fileSystem *memfs.FileSystem, writeCount int, syncErr error) (errs []error, syncCount int64) {
+func runWritesDuringSync(
+	t *testing.T,
+	fileSystem *memfs.FileSystem,
+	writeCount int,
+	syncErr error,
+) (errs []error, syncCount int64) {
 	synctest.Test(t, func(t *testing.T) {
 		store := openStore(t, newMemoryOptions(fileSystem))
 		var startedCount atomic.Int64
@@ -193,7 +205,10 @@ func TestFailedSyncFailsEveryOverlappingWrite(t *testing.T) {
 		requireKind(t, errkind.Unavailable, err)
 	}
 	fileSystem.Crash()
-	require.NoError(t, readBlocks(clientContext, openStore(t, newMemoryOptions(fileSystem)), dataID, shard.NewRanges(100, 1)))
+	require.NoError(
+		t,
+		readBlocks(clientContext, openStore(t, newMemoryOptions(fileSystem)), dataID, shard.NewRanges(100, 1)),
+	)
 }
 
 func TestFailedOpenChangesNothing(t *testing.T) {
@@ -204,7 +219,9 @@ func TestFailedOpenChangesNothing(t *testing.T) {
 		for _, errno := range []syscall.Errno{syscall.EIO, syscall.EMFILE} {
 			fileSystem.SetInjector(failOperation(operation, errno))
 			store, err := shardstore.Open(options)
-			if affectsOneFile := operation == memfs.OperationOpen || operation == memfs.OperationGetInfo; affectsOneFile && errno == syscall.EIO {
+			if affectsOneFile := operation == memfs.OperationOpen ||
+				operation == memfs.OperationGetInfo; affectsOneFile &&
+				errno == syscall.EIO {
 				require.NoError(t, err)
 				require.NoError(t, store.Close())
 			} else {

@@ -12,7 +12,11 @@ func (store *Store) CreateShardFile(id shard.ID) error {
 	if err := store.journal.prepareCreation(id); err != nil {
 		return wrapError("create shard", id, err)
 	}
-	return wrapError("create shard", id, store.health.observeError(store.handles.runWithFile(id, true, func(*shardFile) error { return nil })))
+	return wrapError(
+		"create shard",
+		id,
+		store.health.observeError(store.handles.runWithFile(id, true, func(*shardFile) error { return nil })),
+	)
 }
 
 // HasShardFile reports whether the file of the shard exists.

@@ -125,7 +125,8 @@ func TestChangeAfterRenameOfShardFileSurvivesRestart(t *testing.T) {
 	}
 }
 
-// crashWithJournaledWrites leaves blocks 0 and 1 of dataID durable only in the journal. It returns options with that journal and an empty shard directory.
+// crashWithJournaledWrites leaves blocks 0 and 1 of dataID durable only in the journal. It returns options with that
+// journal and an empty shard directory.
 func crashWithJournaledWrites(t *testing.T, fileSystem *memfs.FileSystem) shardstore.Options {
 	options := newJournalOptions(fileSystem)
 	store := openStore(t, options)

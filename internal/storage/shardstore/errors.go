@@ -11,7 +11,14 @@ import (
 
 var (
 	// dataLossErrors mean that stored bytes are lost. ext4 and XFS report damaged metadata as EUCLEAN or EBADMSG.
-	dataLossErrors = []error{syscall.ENOENT, syscall.EIO, syscall.EUCLEAN, syscall.EBADMSG, syscall.ENODATA, io.ErrUnexpectedEOF}
+	dataLossErrors = []error{
+		syscall.ENOENT,
+		syscall.EIO,
+		syscall.EUCLEAN,
+		syscall.EBADMSG,
+		syscall.ENODATA,
+		io.ErrUnexpectedEOF,
+	}
 	// accessErrors mean that a file stays unusable until an administrator changes it.
 	accessErrors  = []error{syscall.EACCES, syscall.EPERM, syscall.EISDIR, syscall.ELOOP}
 	noSpaceErrors = []error{syscall.ENOSPC, syscall.EDQUOT}
@@ -36,7 +43,8 @@ func wrapError(operation string, subject any, err error) error {
 	return kind.Errorf("%s %v: %w", operation, subject, err)
 }
 
-// wrapReadError is wrapError for operations that inspect stored data, where lost or inaccessible data is errkind.Corrupt.
+// wrapReadError is wrapError for operations that inspect stored data, where lost or inaccessible data is
+// errkind.Corrupt.
 func wrapReadError(operation string, subject any, err error) error {
 	if matchesAnyError(err, dataLossErrors) || matchesAnyError(err, accessErrors) {
 		err = errkind.Corrupt.Errorf("%w", err)

@@ -101,7 +101,8 @@ func newHandleCache(directory Directory) *handleCache {
 	return &handleCache{directory: directory, active: map[shard.ID]*handle{}, idle: idle}
 }
 
-// runWithFile runs operation on the shard's file, which is not deleted meanwhile. With isForWrite, a missing file is created.
+// runWithFile runs operation on the shard's file, which is not deleted meanwhile. With isForWrite, a missing file is
+// created.
 func (cache *handleCache) runWithFile(id shard.ID, isForWrite bool, operation func(*shardFile) error) error {
 	h, err := cache.acquireHandle(id)
 	if err != nil {
@@ -138,7 +139,8 @@ func (cache *handleCache) acquireHandle(id shard.ID) (*handle, error) {
 	}
 	h := cache.active[id]
 	if h == nil {
-		if h, _ = cache.idle.Peek(id); h == nil {
+		h, _ = cache.idle.Peek(id)
+		if h == nil {
 			h = &handle{id: id}
 		}
 		cache.idle.Remove(id)
@@ -168,7 +170,8 @@ func (cache *handleCache) releaseHandle(h *handle) {
 	}
 }
 
-// closeAll refuses new operations, waits for running ones and closes all files. It returns false if it was called before.
+// closeAll refuses new operations, waits for running ones and closes all files. It returns false if it was called
+// before.
 func (cache *handleCache) closeAll() bool {
 	cache.mutex.Lock()
 	wasClosed := cache.isClosed

@@ -21,10 +21,16 @@ const (
 	bounceBufferCount = 4
 )
 
-// getBounceBuffers returns the unused bounce buffers of the process, or nil if the kernel has no transparent huge pages.
-// They are never unmapped, and become resident with their first use.
+// getBounceBuffers returns the unused bounce buffers of the process, or nil if the kernel has no transparent huge
+// pages. They are never unmapped, and become resident with their first use.
 var getBounceBuffers = sync.OnceValue(func() chan []byte {
-	region, err := unix.Mmap(-1, 0, bounceBufferCount*bounceBufferBytes+2*hugePageBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	region, err := unix.Mmap(
+		-1,
+		0,
+		bounceBufferCount*bounceBufferBytes+2*hugePageBytes,
+		unix.PROT_READ|unix.PROT_WRITE,
+		unix.MAP_PRIVATE|unix.MAP_ANONYMOUS,
+	)
 	if err != nil || unix.Madvise(region, unix.MADV_HUGEPAGE) != nil {
 		return nil
 	}

@@ -42,7 +42,8 @@ type journal struct {
 	gate         *diskGate
 	maxFileBytes int64
 	segments     [2]*journalSegment
-	// maxLoadedBytes is the largest size of the batches that an earlier process has left in a file. checkpointMutex guards it.
+	// maxLoadedBytes is the largest size of the batches that an earlier process has left in a file. checkpointMutex
+	// guards it.
 	maxLoadedBytes int64
 
 	// mutex guards pending, pendingReplays and the shards of each segment.
@@ -95,8 +96,11 @@ type journalBatch struct {
 // openJournal replays what a crash has left, and starts the checkpoints.
 func openJournal(store *Store, directory *ownedDirectory, reservedBytes int64, isSeparate bool) (*journal, error) {
 	opened := &journal{
-		store: store, directory: directory, checkpointRequests: make(chan struct{}, 1), pendingReplays: map[shard.ID]pendingReplay{},
-		maxFileBytes: min(maxJournalFileBytes, roundUpToPage(reservedBytes/journalReserveFraction)),
+		store:              store,
+		directory:          directory,
+		checkpointRequests: make(chan struct{}, 1),
+		pendingReplays:     map[shard.ID]pendingReplay{},
+		maxFileBytes:       min(maxJournalFileBytes, roundUpToPage(reservedBytes/journalReserveFraction)),
 	}
 	if !isSeparate && directory.IsRotational() {
 		opened.gate = store.gate
@@ -126,7 +130,11 @@ func (journal *journal) findSegments() error {
 		if index >= 0 {
 			journal.segments[index].isClosed, journal.segments[index].needsLoad = true, true
 		} else if strings.HasPrefix(name, journalNamePrefix) {
-			return errkind.Invalid.Errorf("file %s is not of journal format %d, the only one that this version supports", name, journalFormatVersion)
+			return errkind.Invalid.Errorf(
+				"file %s is not of journal format %d, the only one that this version supports",
+				name,
+				journalFormatVersion,
+			)
 		}
 	}
 	// A killed process may have left a directory entry unsynced.
@@ -155,7 +163,8 @@ func (segment *journalSegment) addRecord(record journalRecord, cached cacheState
 
 // acceptsWrite accepts a nil journal.
 func (journal *journal) acceptsWrite(class qos.Class, id shard.ID, ranges shard.Ranges) bool {
-	return journal != nil && class == qos.ClassClient && len(ranges) == 1 && ranges[0].Count <= maxJournaledBlocks && !journal.hasFailedReplay(id)
+	return journal != nil && class == qos.ClassClient && len(ranges) == 1 && ranges[0].Count <= maxJournaledBlocks &&
+		!journal.hasFailedReplay(id)
 }
 
 // appendRecord returns nil once record is durable. It never waits for a checkpoint.
@@ -185,7 +194,10 @@ func (journal *journal) appendRecord(record journalRecord, cached cacheState) er
 	return batch.err
 }
 
-func (journal *journal) writeBatchLocked(batch *journalBatch, selectSegment func(batchBytes int64) (*journalSegment, error)) error {
+func (journal *journal) writeBatchLocked(
+	batch *journalBatch,
+	selectSegment func(batchBytes int64) (*journalSegment, error),
+) error {
 	maxBytes := batchHeaderSize
 	for _, record := range batch.records {
 		maxBytes += recordHeaderSize + 255 + len(record.entries) + len(record.payload)
@@ -221,7 +233,13 @@ func (journal *journal) selectSegmentLocked(batchBytes int64) (*journalSegment, 
 	}
 	if journal.directory.IsDetached() {
 		journal.detachedWarning.Do(func() {
-			slog.Warn("small writes sync their shard files until the node restarts", "directory", journal.store.path, "error", errJournalDetached)
+			slog.Warn(
+				"small writes sync their shard files until the node restarts",
+				"directory",
+				journal.store.path,
+				"error",
+				errJournalDetached,
+			)
 		})
 		return nil, errJournalDetached
 	}
@@ -260,7 +278,13 @@ func (journal *journal) abandonDetachedFileLocked(segment *journalSegment) error
 	if err := journal.restoreSuperblock(); err != nil {
 		return err
 	}
-	slog.Warn("creating a journal file again, because another process has removed or changed it", "directory", journal.store.path, "file", segment.name)
+	slog.Warn(
+		"creating a journal file again, because another process has removed or changed it",
+		"directory",
+		journal.store.path,
+		"file",
+		segment.name,
+	)
 	err := segment.closeDescriptors()
 	segment.journalFile = journalFile{name: segment.name}
 	return err

@@ -107,7 +107,10 @@ func TestJournalRestoresWritesThatFailedSyncDiscarded(t *testing.T) {
 func TestDamagedShardDoesNotMakeOtherJournaledShardsCorrupt(t *testing.T) {
 	fileSystem, ranges := memfs.New(), shard.NewRanges(0, 1)
 	store := openStore(t, newJournalOptions(fileSystem))
-	require.NoError(t, errors.Join(writeBlocks(clientContext, store, dataID, ranges), writeBlocks(clientContext, store, parityID, ranges)))
+	require.NoError(
+		t,
+		errors.Join(writeBlocks(clientContext, store, dataID, ranges), writeBlocks(clientContext, store, parityID, ranges)),
+	)
 	fileSystem.SetInjector(func(operation memfs.Operation, path string) error {
 		if operation == memfs.OperationSync && filepath.Base(path) == shardstore.GetFileName(dataID) {
 			return syscall.EIO
@@ -159,7 +162,11 @@ func TestErasedJournalKeepsOnlyHeadersAndLosesNoWrite(t *testing.T) {
 	}
 	require.NoError(t, store.EraseJournal())
 	for _, name := range []string{"journal-0.v1", "journal-1.v1"} {
-		require.Equal(t, memfs.FileState{AllocatedBytes: shard.BlockSize, DurableBytes: shard.BlockSize}, fileSystem.ListFileStates()[name])
+		require.Equal(
+			t,
+			memfs.FileState{AllocatedBytes: shard.BlockSize, DurableBytes: shard.BlockSize},
+			fileSystem.ListFileStates()[name],
+		)
 	}
 	require.NoError(t, writeBlocks(clientContext, store, dataID, shard.NewRanges(blockCount, 1)))
 	fileSystem.Crash()
@@ -172,7 +179,8 @@ func TestClientWriteKeepsRecordsAfterFailedOpen(t *testing.T) {
 	store := openStore(t, crashWithJournaledWrites(t, fileSystem))
 	var hasFailed atomic.Bool
 	fileSystem.SetInjector(func(operation memfs.Operation, path string) error {
-		if operation == memfs.OperationOpen && strings.HasPrefix(path, "/mountpoint/") && hasFailed.CompareAndSwap(false, true) {
+		if operation == memfs.OperationOpen && strings.HasPrefix(path, "/mountpoint/") &&
+			hasFailed.CompareAndSwap(false, true) {
 			return syscall.EMFILE
 		}
 		return nil
@@ -180,7 +188,10 @@ func TestClientWriteKeepsRecordsAfterFailedOpen(t *testing.T) {
 	require.Error(t, writeBlocks(clientContext, store, dataID, shard.NewRanges(2, 1)))
 	fileSystem.SetInjector(nil)
 	require.NoError(t, store.Close())
-	require.NoError(t, readBlocks(scrubContext, openStore(t, newJournalOptions(fileSystem)), dataID, shard.NewRanges(0, 2)))
+	require.NoError(
+		t,
+		readBlocks(scrubContext, openStore(t, newJournalOptions(fileSystem)), dataID, shard.NewRanges(0, 2)),
+	)
 }
 
 func TestRepairProceedsAfterReserveShrinks(t *testing.T) {
@@ -199,7 +210,10 @@ func TestRepairProceedsAfterReserveShrinks(t *testing.T) {
 	store = openStore(t, options)
 	require.NoError(t, writeBlocks(repairContext, store, dataID, shard.NewRanges(0, 1)))
 	require.NoError(t, store.Close())
-	require.NoError(t, readBlocks(scrubContext, openStore(t, newJournalOptions(fileSystem)), parityID, shard.NewRanges(0, blockCount)))
+	require.NoError(
+		t,
+		readBlocks(scrubContext, openStore(t, newJournalOptions(fileSystem)), parityID, shard.NewRanges(0, blockCount)),
+	)
 }
 
 // writeBackRecorder sends the end offset of each WriteBack to a channel.

@@ -22,9 +22,12 @@ func (journal *journal) checkpointSegment(segment *journalSegment, failures shar
 	return journal.emptySegment(segment, failures)
 }
 
-// retainRecords keeps the records of the shards whose replay has failed, since that failure may be transient. It copies them to
-// the other segment if segment is needed for anything else, and reports whether segment may be reset.
-func (journal *journal) retainRecords(segment *journalSegment, failed map[shard.ID][]journalRecord) (mayReset bool, err error) {
+// retainRecords keeps the records of the shards whose replay has failed, since that failure may be transient. It copies
+// them to the other segment if segment is needed for anything else, and reports whether segment may be reset.
+func (journal *journal) retainRecords(
+	segment *journalSegment,
+	failed map[shard.ID][]journalRecord,
+) (mayReset bool, err error) {
 	journal.markFailedShards(segment, failed)
 	if len(failed) == len(segment.shards) && !segment.needsReset && !segment.isDamaged() {
 		return false, nil
@@ -51,7 +54,8 @@ func (journal *journal) retainRecords(segment *journalSegment, failed map[shard.
 	return true, nil
 }
 
-// copyRecords requires checkpointMutex. It may double the size of the file, so that a full one can take the records of the other.
+// copyRecords requires checkpointMutex. It may double the size of the file, so that a full one can take the records of
+// the other.
 func (journal *journal) copyRecords(target *journalSegment, records []journalRecord) error {
 	journal.appendMutex.Lock()
 	defer journal.appendMutex.Unlock()

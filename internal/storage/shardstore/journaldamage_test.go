@@ -30,7 +30,8 @@ func (damage *fileDamage) getError(operation memfs.Operation, vectors [][]byte, 
 	for _, vector := range vectors {
 		endOffset += int64(len(vector))
 	}
-	if damage.isActive.Load() && operation == damage.operation && (vectors == nil || offset <= damage.offset && damage.offset < endOffset) {
+	if damage.isActive.Load() && operation == damage.operation &&
+		(vectors == nil || offset <= damage.offset && damage.offset < endOffset) {
 		return syscall.EIO
 	}
 	return nil
@@ -131,7 +132,10 @@ func TestMoveOfRecordsSurvivesFaultAtEveryCall(t *testing.T) {
 		var isWritten, isPunched bool
 		if store, err := shardstore.Open(damage.newOptions(fileSystem)); err == nil {
 			isWritten = writeBlocks(clientContext, store, dataID, firstBlock) == nil
-			isPunched = errors.Join(writeBlocks(clientContext, store, parityID, firstBlock), store.Punch(clientContext, parityID, firstBlock)) == nil
+			isPunched = errors.Join(
+				writeBlocks(clientContext, store, parityID, firstBlock),
+				store.Punch(clientContext, parityID, firstBlock),
+			) == nil
 			_ = store.Close()
 		}
 		return func(t *testing.T) {
@@ -147,7 +151,8 @@ func TestMoveOfRecordsSurvivesFaultAtEveryCall(t *testing.T) {
 	})
 }
 
-// crashWithJournaledBlocks returns a disk that has three blocks of dataID only in its first journal file, in batches of two pages.
+// crashWithJournaledBlocks returns a disk that has three blocks of dataID only in its first journal file, in batches of
+// two pages.
 func crashWithJournaledBlocks(t *testing.T) *memfs.FileSystem {
 	fileSystem := memfs.New()
 	store := openStore(t, newJournalOptions(fileSystem))
@@ -202,5 +207,8 @@ func TestFailureOfTheWholeDiskDiscardsNoRecord(t *testing.T) {
 	_, err := shardstore.Open(newJournalOptions(fileSystem))
 	require.ErrorIs(t, err, syscall.EIO)
 	fileSystem.SetInjector(nil)
-	require.NoError(t, readBlocks(scrubContext, openStore(t, newJournalOptions(fileSystem)), dataID, shard.NewRanges(0, 3)))
+	require.NoError(
+		t,
+		readBlocks(scrubContext, openStore(t, newJournalOptions(fileSystem)), dataID, shard.NewRanges(0, 3)),
+	)
 }

@@ -45,7 +45,10 @@ func decodeRecord(encoded []byte) (record journalRecord, remainder []byte, isVal
 	if len(encoded) < recordHeaderSize {
 		return record, nil, false
 	}
-	record.blocks = shard.Range{Start: int64(binary.LittleEndian.Uint64(encoded)), Count: int64(binary.LittleEndian.Uint16(encoded[8:]))}
+	record.blocks = shard.Range{
+		Start: int64(binary.LittleEndian.Uint64(encoded)),
+		Count: int64(binary.LittleEndian.Uint16(encoded[8:])),
+	}
 	nameEnd := recordHeaderSize + int(encoded[recordHeaderSize-1])
 	entriesEnd := nameEnd + int(record.blocks.Count)*entrySize
 	payloadEnd := entriesEnd + int(record.blocks.Count)*shard.BlockSize
@@ -57,7 +60,8 @@ func decodeRecord(encoded []byte) (record journalRecord, remainder []byte, isVal
 	return record, encoded[payloadEnd:], isShardFile && version == formatVersion
 }
 
-// journalFile is a sequence of batches that is overwritten in place after each reset. It is not safe for concurrent use.
+// journalFile is a sequence of batches that is overwritten in place after each reset. It is not safe for concurrent
+// use.
 type journalFile struct {
 	// File is nil until the first batch.
 	File
@@ -100,7 +104,11 @@ func (file *journalFile) loadFile(directory Directory, visit func(journalRecord)
 	}
 	// A killed process may have left a reset unsynced.
 	info, err := file.GetInfo()
-	if err = errors.Join(file.ignoreDamage(err), file.ignoreDamage(file.Sync())); err != nil || info.SizeBytes < journalHeaderSize {
+	if err = errors.Join(
+		file.ignoreDamage(err),
+		file.ignoreDamage(file.Sync()),
+	); err != nil ||
+		info.SizeBytes < journalHeaderSize {
 		return err
 	}
 	var salt [8]byte
@@ -138,9 +146,16 @@ func (file *journalFile) scanRecords(visit func(journalRecord)) (endOffset int64
 func (file *journalFile) readBatch(offset int64) ([]byte, error) {
 	batch := make([]byte, batchHeaderSize)
 	_, err := file.ReadVectors([][]byte{batch}, offset)
-	if batchBytes := batchHeaderSize + int64(binary.LittleEndian.Uint32(batch[8:])); err == nil && offset+batchBytes <= file.sizeBytes {
+	if batchBytes := batchHeaderSize + int64(
+		binary.LittleEndian.Uint32(batch[8:]),
+	); err == nil &&
+		offset+batchBytes <= file.sizeBytes {
 		batch = make([]byte, batchBytes)
-		if _, err = file.ReadVectors([][]byte{batch}, offset); err == nil && binary.LittleEndian.Uint64(batch) == file.computeChecksum(batch, offset) {
+		if _, err = file.ReadVectors(
+			[][]byte{batch},
+			offset,
+		); err == nil &&
+			binary.LittleEndian.Uint64(batch) == file.computeChecksum(batch, offset) {
 			return batch, nil
 		}
 	}
@@ -161,7 +176,11 @@ func (file *journalFile) fillBatchHeader(batch []byte) {
 
 // appendBatch durably writes batch, whose first batchHeaderSize bytes it fills. The capacity of batch must consist
 // of aligned pages.
-func (file *journalFile) appendBatch(directory Directory, batch []byte, maxSizeBytes int64) (writtenBytes int, err error) {
+func (file *journalFile) appendBatch(
+	directory Directory,
+	batch []byte,
+	maxSizeBytes int64,
+) (writtenBytes int, err error) {
 	if file.batchWriter == nil {
 		if file.batchWriter, err = directory.OpenFile(file.name, OpenDurableWrite); err != nil {
 			return 0, err
@@ -188,8 +207,8 @@ func (file *journalFile) appendBatch(directory Directory, batch []byte, maxSizeB
 	return writtenBytes, nil
 }
 
-// isDetached reports whether a restart would miss the next batch, because another process has removed, renamed, replaced
-// or truncated the file.
+// isDetached reports whether a restart would miss the next batch, because another process has removed, renamed,
+// replaced or truncated the file.
 func (file *journalFile) isDetached() (bool, error) {
 	if file.File == nil {
 		return false, nil

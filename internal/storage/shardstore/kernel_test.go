@@ -46,14 +46,20 @@ func openStoreOnBlockDevice(t testing.TB) *shardstore.Store {
 
 type blockOperation func(context.Context, *shardstore.Store, shard.ID, shard.Ranges) error
 
-// runOnDistantThirds applies operation to 4 MiB pieces at unaligned offsets from three goroutines, and returns the payload bytes.
+// runOnDistantThirds applies operation to 4 MiB pieces at unaligned offsets from three goroutines, and returns the
+// payload bytes.
 func runOnDistantThirds(t testing.TB, ctx context.Context, store *shardstore.Store, operation blockOperation) float64 {
 	const pieceBlocks, pieceCount = 1024, 4
 	var group errgroup.Group
 	for third := range int64(3) {
 		group.Go(func() error {
 			for piece := range int64(pieceCount) {
-				if err := operation(ctx, store, parityID, shard.NewRanges(77+third*1_000_003+piece*pieceBlocks, pieceBlocks)); err != nil {
+				if err := operation(
+					ctx,
+					store,
+					parityID,
+					shard.NewRanges(77+third*1_000_003+piece*pieceBlocks, pieceBlocks),
+				); err != nil {
 					return err
 				}
 			}
@@ -67,7 +73,10 @@ func runOnDistantThirds(t testing.TB, ctx context.Context, store *shardstore.Sto
 func TestKernelCountersConfirmConversionBytes(t *testing.T) {
 	store := openStoreOnBlockDevice(t)
 	var payloadBytes float64
-	_, written := measureDiskBytes(t, func() { payloadBytes = runOnDistantThirds(t, conversionContext, store, writeBlocks) })
+	_, written := measureDiskBytes(
+		t,
+		func() { payloadBytes = runOnDistantThirds(t, conversionContext, store, writeBlocks) },
+	)
 	read, _ := measureDiskBytes(t, func() { runOnDistantThirds(t, conversionContext, store, readBlocks) })
 	t.Logf("bytes per payload byte: %.4f written, %.4f read", written/payloadBytes, read/payloadBytes)
 	require.InEpsilon(t, payloadBytes, written, 0.03)
@@ -93,7 +102,10 @@ func TestSmallWritesAfterColdReadAreNotAmplified(t *testing.T) {
 	store := openStoreOnBlockDevice(t)
 	require.NoError(t, writeBlocks(conversionContext, store, dataID, shard.NewRanges(0, segmentCount*blocksPerSegment)))
 	for segment := range int64(segmentCount) {
-		require.NoError(t, readBlocks(clientContext, store, dataID, shard.NewRanges(segment*blocksPerSegment, blocksPerSegment)))
+		require.NoError(
+			t,
+			readBlocks(clientContext, store, dataID, shard.NewRanges(segment*blocksPerSegment, blocksPerSegment)),
+		)
 	}
 	_, written := measureDiskBytes(t, func() {
 		for segment := range int64(segmentCount) {

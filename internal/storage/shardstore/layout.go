@@ -88,7 +88,8 @@ type transfer struct {
 // appendVector extends the last transfer if it ends at offset, and otherwise starts a new one.
 func appendVector(transfers []transfer, offset int64, vector []byte) []transfer {
 	last := len(transfers) - 1
-	if last < 0 || transfers[last].offset+transfers[last].length != offset || len(transfers[last].vectors) == maxVectorCount {
+	if last < 0 || transfers[last].offset+transfers[last].length != offset ||
+		len(transfers[last].vectors) == maxVectorCount {
 		transfers, last = append(transfers, transfer{offset: offset}), last+1
 	}
 	transfers[last].length += int64(len(vector))
@@ -102,7 +103,13 @@ func validateRequest(id shard.ID, ranges shard.Ranges, buffer shard.Buffer) erro
 		return err
 	}
 	if expectedSize := shard.GetBufferSize(ranges.CountBlocks()); int64(len(buffer)) != expectedSize {
-		return errkind.Invalid.Errorf("shard %s: buffer has %d bytes, expected %d for %d blocks", id, len(buffer), expectedSize, ranges.CountBlocks())
+		return errkind.Invalid.Errorf(
+			"shard %s: buffer has %d bytes, expected %d for %d blocks",
+			id,
+			len(buffer),
+			expectedSize,
+			ranges.CountBlocks(),
+		)
 	}
 	return nil
 }

@@ -59,7 +59,8 @@ func (journal *journal) getPendingReplay(id shard.ID) pendingReplay {
 	return journal.pendingReplays[id]
 }
 
-// isAwaitingFile reports whether the journal keeps records of the shard because its file is missing. The caller must not hold that file.
+// isAwaitingFile reports whether the journal keeps records of the shard because its file is missing. The caller must
+// not hold that file.
 func (journal *journal) isAwaitingFile(id shard.ID) bool {
 	if pending := journal.getPendingReplay(id); !pending.isFileMissing || pending.isObsolete {
 		return false
@@ -68,11 +69,16 @@ func (journal *journal) isAwaitingFile(id shard.ID) bool {
 	return err == nil && !exists
 }
 
-// ListSweepCandidates returns all shard files, and then the shards that exist only in the journal, so that a sweep deletes
-// the orphans among both. The result does not show that a file exists.
+// ListSweepCandidates returns all shard files, and then the shards that exist only in the journal, so that a sweep
+// deletes the orphans among both. The result does not show that a file exists.
 func (store *Store) ListSweepCandidates() ([]shard.ID, error) {
 	ids, err := store.ListShards(AllTablets)
-	return append(ids, slices.DeleteFunc(store.journal.listMissingShards(), func(id shard.ID) bool { return slices.Contains(ids, id) })...), err
+	return append(
+		ids,
+		slices.DeleteFunc(
+			store.journal.listMissingShards(),
+			func(id shard.ID) bool { return slices.Contains(ids, id) },
+		)...), err
 }
 
 // listMissingShards returns the shards whose replay has found no file. It accepts a nil journal.
@@ -110,7 +116,8 @@ func (journal *journal) discardRecords(id shard.ID) error {
 	return nil
 }
 
-// prepareCreation precedes a call that may create the shard's file, because a replay must not write into a later file of the same name.
+// prepareCreation precedes a call that may create the shard's file, because a replay must not write into a later file
+// of the same name.
 func (journal *journal) prepareCreation(id shard.ID) error {
 	if !journal.getPendingReplay(id).isFileMissing {
 		return nil

@@ -98,7 +98,10 @@ func TestPunchAcceptsRangesBeyondEndOfFile(t *testing.T) {
 	runOnBothFileSystems(t, func(t *testing.T, options shardstore.Options) {
 		store := openStore(t, options)
 		require.NoError(t, store.Punch(clientContext, dataID, shard.NewRanges(0, math.MaxInt64)))
-		require.NoError(t, writeBlocks(clientContext, store, dataID, shard.Ranges{{Start: 3, Count: 5}, {Start: 1 << 26, Count: 300}}))
+		require.NoError(
+			t,
+			writeBlocks(clientContext, store, dataID, shard.Ranges{{Start: 3, Count: 5}, {Start: 1 << 26, Count: 300}}),
+		)
 		require.NoError(t, store.Punch(clientContext, dataID, shard.NewRanges(math.MaxInt64-1, 1)))
 		require.NoError(t, store.Punch(clientContext, dataID, shard.NewRanges(5, math.MaxInt64)))
 		requireAllocatedRanges(t, store, dataID, shard.NewRanges(3, 2))

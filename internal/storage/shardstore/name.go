@@ -31,7 +31,11 @@ func parseFileName(name string) (id shard.ID, version uint32, isShardFile bool) 
 		return uint32(number)
 	}
 	role, err := erasure.ParseRole(fields[5])
-	id = shard.ID{Volume: shard.NewVolumeID(parseNumber(fields[1]), parseNumber(fields[2])), Number: parseNumber(fields[4]), Role: role}
+	id = shard.ID{
+		Volume: shard.NewVolumeID(parseNumber(fields[1]), parseNumber(fields[2])),
+		Number: parseNumber(fields[4]),
+		Role:   role,
+	}
 	if fields[3] != "" {
 		id.Volume = id.Volume.SetPackedFlag()
 	}

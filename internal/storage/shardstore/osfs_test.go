@@ -42,7 +42,13 @@ func TestDirectReadsOfEverySizeFillTheirVectors(t *testing.T) {
 				} else {
 					assert.NoError(t, err)
 				}
-				assert.True(t, slices.Equal(expected, slices.Concat(page, payload)[:byteCount]), "%d bytes at offset %d", size, offset)
+				assert.True(
+					t,
+					slices.Equal(expected, slices.Concat(page, payload)[:byteCount]),
+					"%d bytes at offset %d",
+					size,
+					offset,
+				)
 			})
 		}
 	}
@@ -85,7 +91,11 @@ func FuzzFileNameRoundTrip(f *testing.F) {
 	f.Add(uint64(1<<64-1), uint32(1<<32-1), uint8(11), uint8(0), uint8(0))
 	f.Add(uint64(0), uint32(0), uint8(2), uint8(6), uint8(12))
 	f.Fuzz(func(t *testing.T, volume uint64, number uint32, index, start, end uint8) {
-		id := shard.ID{Volume: shard.VolumeID(volume), Number: number, Role: erasure.Role{Index: index, Start: start, End: end}}
+		id := shard.ID{
+			Volume: shard.VolumeID(volume),
+			Number: number,
+			Role:   erasure.Role{Index: index, Start: start, End: end},
+		}
 		if id.Role.Validate() != nil {
 			return
 		}

@@ -47,7 +47,11 @@ func planPayloadRead(ranges shard.Ranges, payload, skippedPage []byte) (transfer
 		if part.Start == previousEnd && part.Start%blocksPerSegment == 0 {
 			transfers = appendVector(transfers, getSegmentOffset(part.Start), skippedPage)
 		}
-		transfers = appendVector(transfers, GetBlockOffset(part.Start), payload[position*shard.BlockSize:][:part.Count*shard.BlockSize])
+		transfers = appendVector(
+			transfers,
+			GetBlockOffset(part.Start),
+			payload[position*shard.BlockSize:][:part.Count*shard.BlockSize],
+		)
 		previousEnd = part.GetEnd()
 	}
 	return transfers

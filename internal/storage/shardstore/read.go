@@ -81,7 +81,13 @@ func (store *Store) readDirectly(class qos.Class, id shard.ID, ranges shard.Rang
 	return err
 }
 
-func (store *Store) readBlocks(class qos.Class, file File, id shard.ID, ranges shard.Ranges, buffer shard.Buffer) error {
+func (store *Store) readBlocks(
+	class qos.Class,
+	file File,
+	id shard.ID,
+	ranges shard.Ranges,
+	buffer shard.Buffer,
+) error {
 	pages, allocation := allocateAligned(int(countSegments(ranges)) * checksumPageSize)
 	defer pool.Put(allocation)
 	readsSectors := class == qos.ClassConversion && !store.hasLargeSectors.Load()
@@ -153,17 +159,29 @@ func selectEntrySectors(ranges shard.Ranges, segmentIndex int64, readsSectors bo
 
 // planRead reads each checksum page once, and normally whole, so that one transfer spans consecutive segments.
 // partEntries has one slice of pages for each part of splitAtSegments.
-func planRead(ranges shard.Ranges, payload, pages []byte, readsSectors bool) (transfers []transfer, partEntries [][]byte) {
+func planRead(
+	ranges shard.Ranges,
+	payload, pages []byte,
+	readsSectors bool,
+) (transfers []transfer, partEntries [][]byte) {
 	var page []byte
 	pageOffset := int64(-1)
 	for position, part := range splitAtSegments(ranges) {
 		if offset := getSegmentOffset(part.Start); offset != pageOffset {
 			page, pages, pageOffset = pages[:checksumPageSize], pages[checksumPageSize:], offset
 			for _, sectors := range selectEntrySectors(ranges, part.Start/blocksPerSegment, readsSectors) {
-				transfers = appendVector(transfers, pageOffset+sectors.Start*sectorSize, page[sectors.Start*sectorSize:sectors.GetEnd()*sectorSize])
+				transfers = appendVector(
+					transfers,
+					pageOffset+sectors.Start*sectorSize,
+					page[sectors.Start*sectorSize:sectors.GetEnd()*sectorSize],
+				)
 			}
 		}
-		transfers = appendVector(transfers, GetBlockOffset(part.Start), payload[position*shard.BlockSize:][:part.Count*shard.BlockSize])
+		transfers = appendVector(
+			transfers,
+			GetBlockOffset(part.Start),
+			payload[position*shard.BlockSize:][:part.Count*shard.BlockSize],
+		)
 		partEntries = append(partEntries, page[getEntryOffset(part.Start)-pageOffset:][:part.Count*entrySize])
 	}
 	return transfers, partEntries

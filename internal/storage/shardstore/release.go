@@ -26,7 +26,9 @@ func (store *Store) releasePreallocation(ids []shard.ID) {
 	for _, id := range ids {
 		// After a failure the shard stays listed, and the next call of GetSpace tries again.
 		_ = store.handles.runWithFile(id, false, func(file *shardFile) error {
-			_, err := file.applyChange(func() error { return errors.Join(file.ReleasePreallocation(), store.space.updateUsage(id, file)) })
+			_, err := file.applyChange(
+				func() error { return errors.Join(file.ReleasePreallocation(), store.space.updateUsage(id, file)) },
+			)
 			return err
 		})
 	}

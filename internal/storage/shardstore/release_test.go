@@ -32,7 +32,11 @@ func TestMergesLeaveClientsTheirSpaceOnNearlyFullNode(t *testing.T) {
 	options.CapacityBytes, options.ReservedBytes = 120*shard.BlockSize, 100*shard.BlockSize
 	store := openStore(t, options)
 	reserveParity := func(volume shard.VolumeID) error {
-		return store.ReserveSpace(shard.ID{Volume: volume, Number: 20, Role: parityID.Role}, shard.ReplacementUse, 10*shard.BlockSize)
+		return store.ReserveSpace(
+			shard.ID{Volume: volume, Number: 20, Role: parityID.Role},
+			shard.ReplacementUse,
+			10*shard.BlockSize,
+		)
 	}
 	require.NoError(t, reserveParity(1))
 	require.NoError(t, reserveParity(2))
@@ -75,5 +79,9 @@ func TestHeldMergeLeavesClientsTheirSpaceAfterARestart(t *testing.T) {
 	require.NoError(t, store.Close())
 	store = openStore(t, options)
 	require.Equal(t, expected, getSpace(t, store))
-	require.ErrorIs(t, store.ReserveSpace(shard.ID{Volume: 2, Role: parityID.Role}, shard.ReplacementUse, 20*shard.BlockSize), shard.ErrAwaitsRetirement)
+	require.ErrorIs(
+		t,
+		store.ReserveSpace(shard.ID{Volume: 2, Role: parityID.Role}, shard.ReplacementUse, 20*shard.BlockSize),
+		shard.ErrAwaitsRetirement,
+	)
 }

@@ -68,7 +68,10 @@ func (write *SlicedWrite) syncBlocks(ctx context.Context) error {
 		err := file.waitForSync(write.cached.failedCount)
 		if isBackgroundClass(qos.GetClass(ctx)) {
 			for _, part := range write.ranges {
-				file.DropCache(GetBlockOffset(part.Start), GetBlockOffset(part.Start+part.Count-1)+shard.BlockSize-GetBlockOffset(part.Start))
+				file.DropCache(
+					GetBlockOffset(part.Start),
+					GetBlockOffset(part.Start+part.Count-1)+shard.BlockSize-GetBlockOffset(part.Start),
+				)
 			}
 		}
 		return err

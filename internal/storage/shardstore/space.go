@@ -49,7 +49,8 @@ type spaceAccount struct {
 	leases       map[shard.ID]spaceLease
 	// replacements holds each shard that has had a lease of ReplacementUse, until a shard of its volume is deleted.
 	replacements map[shard.ID]bool
-	// preallocatedBytes holds what lay beyond the end of each file at its last change. The file system may have freed it since.
+	// preallocatedBytes holds what lay beyond the end of each file at its last change. The file system may have freed
+	// it since.
 	preallocatedBytes map[shard.ID]int64
 }
 
@@ -109,22 +110,24 @@ func (account *spaceAccount) getLeasedBytesLocked(id shard.ID) int64 {
 	return max(0, lease.sizeBytes-account.usageBytes[id])
 }
 
-// sumReplacementBytesLocked adds the stored and leased bytes of the replacements until they exceed maxBytes, and removes those that have none.
+// sumReplacementBytesLocked adds the stored and leased bytes of the replacements until they exceed maxBytes, and
+// removes those that have none.
 func (account *spaceAccount) sumReplacementBytesLocked(maxBytes int64) (byteCount int64) {
 	for id := range account.replacements {
 		heldBytes := account.usageBytes[id] + account.getLeasedBytesLocked(id)
 		if heldBytes == 0 {
 			delete(account.replacements, id)
 		}
-		if byteCount += heldBytes; byteCount > maxBytes {
+		byteCount += heldBytes
+		if byteCount > maxBytes {
 			break
 		}
 	}
 	return byteCount
 }
 
-// loadReplacements takes the files at a start. A parity shard is a replacement if older ones of its volume and index cover all of its
-// slots, which the shards of one layout never do.
+// loadReplacements takes the files at a start. A parity shard is a replacement if older ones of its volume and index
+// cover all of its slots, which the shards of one layout never do.
 func (account *spaceAccount) loadReplacements(ids []shard.ID) {
 	parities := map[shard.VolumeID][]shard.ID{}
 	for _, id := range ids {
@@ -151,19 +154,29 @@ func isCoveredByOlderParity(id shard.ID, files []shard.ID) bool {
 	})
 }
 
-// checkReplacementLocked admits one volume's replacements in any case, and those of further volumes only if all together fit
-// in a quarter of the reserve and the space of GrowthUse.
+// checkReplacementLocked admits one volume's replacements in any case, and those of further volumes only if all
+// together fit in a quarter of the reserve and the space of GrowthUse.
 func (account *spaceAccount) checkReplacementLocked(id shard.ID, sizeBytes int64) error {
 	space, err := account.getSpaceLocked()
 	heldBytes, hasBegun := account.sumReplacementBytesLocked(space.ReservedBytes/4), account.usageBytes[id] > 0
 	for other := range account.replacements {
 		hasBegun = hasBegun || other.Volume == id.Volume
 	}
-	allowedBytes := max(0, space.ReservedBytes/4-heldBytes) + shard.GrowthUse.GetFreeBytes(space.FreeBytes, space.RepairFreeBytes, space.ReservedBytes)
+	allowedBytes := max(
+		0,
+		space.ReservedBytes/4-heldBytes,
+	) + shard.GrowthUse.GetFreeBytes(
+		space.FreeBytes,
+		space.RepairFreeBytes,
+		space.ReservedBytes,
+	)
 	if err != nil || heldBytes == 0 || hasBegun || sizeBytes <= allowedBytes {
 		return err
 	}
-	return shard.ErrAwaitsRetirement.Errorf("the node is nearly full, and other volumes have yet to free at least %d bytes of their conversions", heldBytes)
+	return shard.ErrAwaitsRetirement.Errorf(
+		"the node is nearly full, and other volumes have yet to free at least %d bytes of their conversions",
+		heldBytes,
+	)
 }
 
 func (account *spaceAccount) requireFreeBytesLocked(use shard.SpaceUse, byteCount int64) error {
@@ -184,7 +197,11 @@ func (store *Store) ReserveSpace(id shard.ID, use shard.SpaceUse, payloadBytes i
 	if payloadBytes < 0 || payloadBytes > maxBlockCount*shard.BlockSize || use >= shard.SpaceUseCount {
 		return errkind.Invalid.Errorf("reserve space for shard %s: invalid size %d or use %d", id, payloadBytes, use)
 	}
-	return wrapError("reserve space for shard", id, store.space.takeLease(id, use, payloadBytes+payloadBytes/blocksPerSegment))
+	return wrapError(
+		"reserve space for shard",
+		id,
+		store.space.takeLease(id, use, payloadBytes+payloadBytes/blocksPerSegment),
+	)
 }
 
 func (account *spaceAccount) takeLease(id shard.ID, use shard.SpaceUse, sizeBytes int64) error {
@@ -195,7 +212,10 @@ func (account *spaceAccount) takeLease(id shard.ID, use shard.SpaceUse, sizeByte
 			return err
 		}
 	}
-	if err := account.requireFreeBytesLocked(use, sizeBytes-account.usageBytes[id]-account.getLeasedBytesLocked(id)); err != nil {
+	if err := account.requireFreeBytesLocked(
+		use,
+		sizeBytes-account.usageBytes[id]-account.getLeasedBytesLocked(id),
+	); err != nil {
 		return err
 	}
 	account.leases[id] = spaceLease{use, sizeBytes, time.Now().Add(leaseDuration)}
@@ -214,7 +234,11 @@ func (account *spaceAccount) releaseLease(id shard.ID) {
 
 // admitWrite subtracts pendingBytes from the free space until finishWrite, or returns errkind.NoSpace.
 // A shard that has not used up its lease needs no free space.
-func (account *spaceAccount) admitWrite(ctx context.Context, id shard.ID, byteCount int64) (pendingBytes int64, err error) {
+func (account *spaceAccount) admitWrite(
+	ctx context.Context,
+	id shard.ID,
+	byteCount int64,
+) (pendingBytes int64, err error) {
 	account.mutex.Lock()
 	defer account.mutex.Unlock()
 	if account.getLeasedBytesLocked(id) > 0 {

@@ -96,6 +96,10 @@ func TestConversionWithoutLeaseLeavesSpaceForClients(t *testing.T) {
 	options := newMemoryOptions(memfs.New())
 	options.CapacityBytes, options.ReservedBytes = 100*shard.BlockSize, 40*shard.BlockSize
 	store := openStore(t, options)
-	requireKind(t, errkind.NoSpace, writeBlocks(qos.WithClass(t.Context(), qos.ClassConversion), store, parityID, shard.NewRanges(0, 30)))
+	requireKind(
+		t,
+		errkind.NoSpace,
+		writeBlocks(qos.WithClass(t.Context(), qos.ClassConversion), store, parityID, shard.NewRanges(0, 30)),
+	)
 	require.NoError(t, writeBlocks(clientContext, store, dataID, shard.NewRanges(0, 30)))
 }

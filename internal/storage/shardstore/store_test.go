@@ -116,7 +116,11 @@ func TestReserveIsSplitBetweenRepairAndMetadata(t *testing.T) {
 			requireKind(t, errkind.NoSpace, writeBlocks(clientContext, store, dataID, shard.NewRanges(0, 80)))
 			require.NoError(t, writeBlocks(clientContext, store, dataID, shard.NewRanges(0, 79)))
 			store = openStore(t, options)
-			require.Equal(t, shardstore.Space{CapacityBytes: 100 * pageSize, RepairFreeBytes: 10 * pageSize, ReservedBytes: 20 * pageSize}, getSpace(t, store))
+			require.Equal(
+				t,
+				shardstore.Space{CapacityBytes: 100 * pageSize, RepairFreeBytes: 10 * pageSize, ReservedBytes: 20 * pageSize},
+				getSpace(t, store),
+			)
 			requireKind(t, errkind.NoSpace, writeBlocks(conversionContext, store, parityID, shard.NewRanges(0, 1)))
 			requireKind(t, errkind.NoSpace, writeBlocks(repairContext, store, parityID, shard.NewRanges(0, 10)))
 			require.NoError(t, writeBlocks(repairContext, store, parityID, shard.NewRanges(0, 9)))
@@ -129,7 +133,11 @@ func TestReserveIsSplitBetweenRepairAndMetadata(t *testing.T) {
 func TestDefaultReserveIsTwoPercent(t *testing.T) {
 	options := newMemoryOptions(memfs.New())
 	options.CapacityBytes = 1000
-	require.Equal(t, shardstore.Space{CapacityBytes: 1000, FreeBytes: 980, RepairFreeBytes: 990, ReservedBytes: 20}, getSpace(t, openStore(t, options)))
+	require.Equal(
+		t,
+		shardstore.Space{CapacityBytes: 1000, FreeBytes: 980, RepairFreeBytes: 990, ReservedBytes: 20},
+		getSpace(t, openStore(t, options)),
+	)
 }
 
 func TestDiskFillsDuringWrite(t *testing.T) {
@@ -175,7 +183,10 @@ func TestLargeRangesUseFewCallsAndAreCountedByClass(t *testing.T) {
 	require.Equal(t, 1, callCounts[memfs.OperationSync])
 	require.Equal(t, 2, callCounts[memfs.OperationRead])
 
-	expectedCounts := map[qos.Class][2]int64{qos.ClassConversion: {0, 1024 * (4096 + 16)}, qos.ClassScrub: {(1024 + 5) * 4096, 0}}
+	expectedCounts := map[qos.Class][2]int64{
+		qos.ClassConversion: {0, 1024 * (4096 + 16)},
+		qos.ClassScrub:      {(1024 + 5) * 4096, 0},
+	}
 	for class := range qos.ClassCount {
 		read, written := store.GetByteCounts(class)
 		require.Equal(t, expectedCounts[class], [2]int64{read, written}, class)
@@ -194,7 +205,9 @@ func TestSecondStoreCannotOpenADirectoryUnderAnotherPath(t *testing.T) {
 	directory, alias := t.TempDir(), filepath.Join(t.TempDir(), "alias")
 	require.NoError(t, os.Symlink(directory, alias))
 	openStore := func(path string) (*shardstore.Store, error) {
-		return shardstore.Open(shardstore.Options{Directory: path, FileSystem: shardstore.OSFileSystem{}, JournalDirectory: t.TempDir()})
+		return shardstore.Open(
+			shardstore.Options{Directory: path, FileSystem: shardstore.OSFileSystem{}, JournalDirectory: t.TempDir()},
+		)
 	}
 	first, err := openStore(directory)
 	require.NoError(t, err)
@@ -214,7 +227,10 @@ var slicedRanges = shard.NewRanges(100, 300).AppendRange(shard.Range{Start: 700,
 // writeInSlices calls interrupt before the last slice.
 func writeInSlices(store *shardstore.Store, interrupt func()) error {
 	write := store.NewSlicedWrite(parityID, slicedRanges, generateBuffer(parityID, slicedRanges))
-	err := errors.Join(write.WriteSlice(repairContext, 0, sliceBlocks), write.WriteSlice(repairContext, sliceBlocks, 2*sliceBlocks))
+	err := errors.Join(
+		write.WriteSlice(repairContext, 0, sliceBlocks),
+		write.WriteSlice(repairContext, sliceBlocks, 2*sliceBlocks),
+	)
 	interrupt()
 	return errors.Join(err, write.WriteSlice(repairContext, 3*sliceBlocks, sliceBlocks))
 }

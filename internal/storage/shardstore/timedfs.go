@@ -7,7 +7,8 @@ import (
 	"restripe/internal/base/timing"
 )
 
-// timedFileSystem registers each call in calls while it runs, so that a disk that hangs is found whichever operation meets it first.
+// timedFileSystem registers each call in calls while it runs, so that a disk that hangs is found whichever operation
+// meets it first.
 type timedFileSystem struct {
 	FileSystem
 	calls     *clock.CallTracker

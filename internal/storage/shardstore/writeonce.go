@@ -66,7 +66,11 @@ func visitEntries(file File, ranges shard.Ranges, visit func(position, blockInde
 	for position, part := range splitAtSegments(ranges) {
 		entries := page[:part.Count*entrySize]
 		clear(entries)
-		if _, err := file.ReadVectors([][]byte{entries}, getEntryOffset(part.Start)); err != nil && !errors.Is(err, io.ErrUnexpectedEOF) {
+		if _, err := file.ReadVectors(
+			[][]byte{entries},
+			getEntryOffset(part.Start),
+		); err != nil &&
+			!errors.Is(err, io.ErrUnexpectedEOF) {
 			return err
 		}
 		for offset := range part.Count {
@@ -79,10 +83,16 @@ func visitEntries(file File, ranges shard.Ranges, visit func(position, blockInde
 // findConflicts returns the blocks of ranges that the file holds intact, with other content than entries describe.
 // A block that is torn or damaged holds no content, so any write may replace it.
 //
-// An entry is a hash of its block, so a payload is read only if its entry is neither zero nor the new one. A fresh block
-// thus costs no disk operation, and no counted read: its checksum page is beyond the end of the file, or a hole, or
-// needed by the kernel in any case to merge the new entries into it.
-func (store *Store) findConflicts(class qos.Class, file File, id shard.ID, ranges shard.Ranges, entries []byte) (conflicts shard.Ranges, err error) {
+// An entry is a hash of its block, so a payload is read only if its entry is neither zero nor the new one. A fresh
+// block thus costs no disk operation, and no counted read: its checksum page is beyond the end of the file, or a hole,
+// or needed by the kernel in any case to merge the new entries into it.
+func (store *Store) findConflicts(
+	class qos.Class,
+	file File,
+	id shard.ID,
+	ranges shard.Ranges,
+	entries []byte,
+) (conflicts shard.Ranges, err error) {
 	info, err := file.GetInfo()
 	if err != nil {
 		return nil, err
@@ -120,10 +130,20 @@ func (store *Store) findConflicts(class qos.Class, file File, id shard.ID, range
 }
 
 // refuseOverwrite returns shard.ErrReused if findConflicts finds any.
-func (store *Store) refuseOverwrite(class qos.Class, file File, id shard.ID, ranges shard.Ranges, entries []byte) error {
+func (store *Store) refuseOverwrite(
+	class qos.Class,
+	file File,
+	id shard.ID,
+	ranges shard.Ranges,
+	entries []byte,
+) error {
 	conflicts, err := store.findConflicts(class, file, id, ranges, entries)
 	if len(conflicts) > 0 {
-		return shard.ErrReused.Errorf("%d blocks from block %d on are already stored with other content", conflicts.CountBlocks(), conflicts[0].Start)
+		return shard.ErrReused.Errorf(
+			"%d blocks from block %d on are already stored with other content",
+			conflicts.CountBlocks(),
+			conflicts[0].Start,
+		)
 	}
 	return err
 }
@@ -136,11 +156,19 @@ func (store *Store) planReplay(file File, record journalRecord) (transfers []tra
 		return nil, err
 	}
 	if len(conflicts) > 0 {
-		slog.Warn("journaled blocks are not replayed, because they are stored with other content", "shard", record.id, "blocks", conflicts)
+		slog.Warn(
+			"journaled blocks are not replayed, because they are stored with other content",
+			"shard",
+			record.id,
+			"blocks",
+			conflicts,
+		)
 	}
 	for _, part := range ranges.SubtractRanges(conflicts) {
 		position := part.Start - record.blocks.Start
-		transfers = append(transfers, planWrite(shard.Ranges{part}, record.payload[position*shard.BlockSize:], record.entries[position*entrySize:])...)
+		transfers = append(
+			transfers,
+			planWrite(shard.Ranges{part}, record.payload[position*shard.BlockSize:], record.entries[position*entrySize:])...)
 	}
 	return transfers, nil
 }

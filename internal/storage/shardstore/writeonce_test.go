@@ -84,7 +84,10 @@ func TestJournaledBlockIsNotOverwrittenAfterCrash(t *testing.T) {
 
 func TestReplayDoesNotOverwriteStoredBlock(t *testing.T) {
 	fileSystem, replaced := memfs.New(), shard.NewRanges(1, 1)
-	require.NoError(t, writeBlocks(clientContext, openStore(t, newJournalOptions(fileSystem)), dataID, shard.NewRanges(0, 3)))
+	require.NoError(
+		t,
+		writeBlocks(clientContext, openStore(t, newJournalOptions(fileSystem)), dataID, shard.NewRanges(0, 3)),
+	)
 	// A store without the journal changes the shard file, so the journal is then older than the file.
 	fileSystem = fileSystem.Clone()
 	store := openStore(t, newMemoryOptions(fileSystem))

@@ -1,4 +1,5 @@
-// Package storagetest runs one volume on real storage services with disks in memory, for the tests of client and service.
+// Package storagetest runs one volume on real storage services with disks in memory, for the tests of client and
+// service.
 package storagetest
 
 import (
@@ -80,8 +81,12 @@ var VolumeID = shard.NewVolumeID(1, 1)
 
 func NewVolume(t *testing.T, basis erasure.Basis, profile erasure.Profile) *Volume {
 	volume := &Volume{
-		T: t, Context: qos.WithClass(t.Context(), qos.ClassClient), Credentials: rpctest.NewCredentials(t), Random: rand.NewChaCha8([32]byte{}),
-		Code: erasure.Code{DataSlots: DataSlots, ParitySlots: ParitySlots, Basis: basis}, NodeIndexes: map[shard.ID]int{},
+		T:           t,
+		Context:     qos.WithClass(t.Context(), qos.ClassClient),
+		Credentials: rpctest.NewCredentials(t),
+		Random:      rand.NewChaCha8([32]byte{}),
+		Code:        erasure.Code{DataSlots: DataSlots, ParitySlots: ParitySlots, Basis: basis},
+		NodeIndexes: map[shard.ID]int{},
 	}
 	volume.Gateway = rpctest.StartEndpoint(t, volume.Credentials, topology.Peer{ID: GatewayID})
 	volume.Client = shardclient.New(volume.Gateway.Client)
@@ -147,7 +152,10 @@ func (volume *Volume) PlanLayout(profile erasure.Profile) (layout, pending []sha
 }
 
 func (volume *Volume) ListShardsOn(nodeIndexes ...int) []shard.ID {
-	return slices.DeleteFunc(slices.Clone(volume.Shards), func(id shard.ID) bool { return !slices.Contains(nodeIndexes, volume.NodeIndexes[id]) })
+	return slices.DeleteFunc(
+		slices.Clone(volume.Shards),
+		func(id shard.ID) bool { return !slices.Contains(nodeIndexes, volume.NodeIndexes[id]) },
+	)
 }
 
 func (volume *Volume) LocateShard(id shard.ID) storage.Location {
@@ -178,7 +186,10 @@ func (volume *Volume) AppendRow(length int64) Row {
 	}
 	var writes errgroup.Group
 	for index, node := range volume.Nodes {
-		ids := slices.DeleteFunc(volume.ListShardsOn(index), func(id shard.ID) bool { return !id.Role.IsStored(shape.UsedSlots) })
+		ids := slices.DeleteFunc(
+			volume.ListShardsOn(index),
+			func(id shard.ID) bool { return !id.Role.IsStored(shape.UsedSlots) },
+		)
 		var buffers []shard.Buffer
 		for _, id := range ids {
 			buffers = append(buffers, row.EncodeChunk(id.Role))
@@ -200,8 +211,10 @@ func (volume *Volume) AppendFullRow(chunkBlocks int64) Row {
 
 func (volume *Volume) NewBuildRequest(targets []shard.ID, failedNodes ...int) BuildRequest {
 	request := BuildRequest{
-		Class: qos.ClassConversion, Sources: volume.LocateShards(volume.Shards, failedNodes...), Targets: volume.LocateShards(targets),
-		Rows: map[int]shard.Ranges{},
+		Class:   qos.ClassConversion,
+		Sources: volume.LocateShards(volume.Shards, failedNodes...),
+		Targets: volume.LocateShards(targets),
+		Rows:    map[int]shard.Ranges{},
 	}
 	for _, row := range volume.Rows {
 		request.Rows[len(row.Chunks)] = request.Rows[len(row.Chunks)].AppendRange(row.Blocks)
@@ -244,7 +257,13 @@ func (volume *Volume) RequireDurable(ids []shard.ID) {
 			if id.Role.IsStored(len(row.Chunks)) {
 				stored := make(shard.Buffer, shard.GetBufferSize(row.Blocks.Count))
 				require.NoError(volume.T, store.Read(volume.Context, id, shard.Ranges{row.Blocks}, stored))
-				require.True(volume.T, bytes.Equal(row.EncodeChunk(id.Role), stored), "shard %s differs in the row at block %d", id, row.Blocks.Start)
+				require.True(
+					volume.T,
+					bytes.Equal(row.EncodeChunk(id.Role), stored),
+					"shard %s differs in the row at block %d",
+					id,
+					row.Blocks.Start,
+				)
 			}
 		}
 		require.NoError(volume.T, store.Close())
@@ -271,7 +290,13 @@ func (volume *Volume) ReadRow(row Row, sources []storage.Location, slots ...int)
 	}
 	defer shard.ReleaseBuffers(buffers...)
 	for index, slot := range slots {
-		require.True(volume.T, bytes.Equal(row.Chunks[slot], buffers[index]), "slot %d differs in the row at block %d", slot, row.Blocks.Start)
+		require.True(
+			volume.T,
+			bytes.Equal(row.Chunks[slot], buffers[index]),
+			"slot %d differs in the row at block %d",
+			slot,
+			row.Blocks.Start,
+		)
 	}
 	return corrupt, nil
 }

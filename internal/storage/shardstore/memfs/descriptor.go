@@ -119,7 +119,10 @@ func (opened *directory) Sync() error {
 
 func (opened *directory) GetDiskSpace() (space shardstore.DiskSpace, err error) {
 	err = opened.runOperation(OperationGetDiskSpace, opened.path, func() error {
-		space = shardstore.DiskSpace{TotalBytes: opened.fileSystem.capacityBytes, AvailableBytes: opened.fileSystem.getAvailableBytes()}
+		space = shardstore.DiskSpace{
+			TotalBytes:     opened.fileSystem.capacityBytes,
+			AvailableBytes: opened.fileSystem.getAvailableBytes(),
+		}
 		return nil
 	})
 	return space, err
@@ -142,7 +145,8 @@ func (opened *file) ReadVectors(vectors [][]byte, offset int64) (totalBytes int,
 	err = opened.runOperation(OperationRead, opened.path, func() error {
 		for _, vector := range vectors {
 			byteCount := opened.node.current.readBytes(vector, offset+int64(totalBytes))
-			if totalBytes += byteCount; byteCount < len(vector) {
+			totalBytes += byteCount
+			if byteCount < len(vector) {
 				return io.ErrUnexpectedEOF
 			}
 		}
@@ -156,7 +160,8 @@ func (opened *file) WriteVectors(vectors [][]byte, offset int64) (totalBytes int
 		opened.node.preallocatedBytes = 0
 		for _, vector := range vectors {
 			byteCount := opened.node.writeBytes(vector, offset+int64(totalBytes), opened.fileSystem.getAvailableBytes())
-			if totalBytes += byteCount; byteCount < len(vector) {
+			totalBytes += byteCount
+			if byteCount < len(vector) {
 				return syscall.ENOSPC
 			}
 		}

@@ -62,7 +62,11 @@ type FileSystem struct {
 
 // New returns an empty file system of DefaultCapacityBytes.
 func New() *FileSystem {
-	return &FileSystem{capacityBytes: DefaultCapacityBytes, entries: map[string]*inode{}, durableEntries: map[string]*inode{}}
+	return &FileSystem{
+		capacityBytes:  DefaultCapacityBytes,
+		entries:        map[string]*inode{},
+		durableEntries: map[string]*inode{},
+	}
 }
 
 // SetCapacity sets the size of the file system. A write that would exceed it fails with ENOSPC.

@@ -12,7 +12,11 @@ import (
 	"restripe/internal/storage/shardstore/memfs"
 )
 
-func openFile(t *testing.T, fileSystem *memfs.FileSystem, mode shardstore.OpenMode) (shardstore.Directory, shardstore.File, error) {
+func openFile(
+	t *testing.T,
+	fileSystem *memfs.FileSystem,
+	mode shardstore.OpenMode,
+) (shardstore.Directory, shardstore.File, error) {
 	directory, err := fileSystem.OpenDirectory("/disk")
 	require.NoError(t, err)
 	file, err := directory.OpenFile("file", mode)
