@@ -5,7 +5,9 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -65,6 +67,32 @@ func TestMovesOfAllTabletsShareOneBudget(t *testing.T) {
 		startedCount += pass.startedCount
 	}
 	require.Less(t, startedCount, burstCount+int(maxMovesPerSecond*time.Since(startedAt).Seconds()))
+}
+
+// A move can take a minute, and the root's answer to the backlog a fraction of a second.
+func TestPassUsesAHigherLimitBeforeAnyMoveHasEnded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		compactor := newTestMover(t, nil, controltest.NewBudget())
+		clusterMap := compactor.Cluster.GetMap()
+		*clusterMap = *controltest.NewRackMap(12, 20, 20, 20, 20, 20)
+		clusterMap.Settings.TabletCount = 50
+		pass := newMovePass(compactor, packing.Policy{Settings: clusterMap.Settings}, 0, time.Time{})
+		pass.runningCount = pass.getConcurrency()
+		var waiter sync.WaitGroup
+		var hasWorker atomic.Bool
+		waiter.Go(func() {
+			pass.waitForWorker()
+			hasWorker.Store(true)
+		})
+		time.Sleep(time.Second)
+		require.False(t, hasWorker.Load())
+		startedAt := time.Now()
+		// The root knows no other backlog.
+		exchange := func(_ context.Context, own workload.Backlogs) (workload.Backlogs, error) { return own, nil }
+		go compactor.Shares.RunReports(t.Context(), exchange, func() {})
+		waiter.Wait()
+		require.Less(t, time.Since(startedAt), time.Second)
+	})
 }
 
 func TestNewLeaderResumesABackgroundPassWithoutItsInterval(t *testing.T) {

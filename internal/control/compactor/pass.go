@@ -27,6 +27,8 @@ const (
 	memberPageSize = 32
 	// maxQueuedRows bounds the rows that a pass takes from each queue.
 	maxQueuedRows = 1 << 14
+	// shareCheckInterval is how often a pass at its limit of moves reads that limit again.
+	shareCheckInterval = 100 * time.Millisecond
 )
 
 // movePass lists the members that its policy selects, and moves each row as soon as it is full. The lists need no
@@ -332,11 +334,8 @@ func (pass *movePass) addMembers(ctx context.Context, members []packing.Candidat
 // startMoves waits while the pass has as many moves running as it may.
 func (pass *movePass) startMoves(ctx context.Context, rows []packing.Row) {
 	for _, row := range rows {
+		pass.waitForWorker()
 		clusterMap := pass.Cluster.GetMap()
-		pass.Shares.SetBacklog(clusterMap, workload.MoveWork, pass.remainingBytes/pass.policy.GetRowSize())
-		for ; pass.runningCount >= pass.getConcurrency(); pass.runningCount-- {
-			<-pass.endedMoves
-		}
 		pass.isThrottled = pass.oldCopyBytes >= getCopyAllowance(clusterMap,
 			pass.Shares.GetShare(clusterMap, workload.MoveWork))
 		if pass.isInterrupted(ctx) {
@@ -360,6 +359,26 @@ func (pass *movePass) startMoves(ctx context.Context, rows []packing.Row) {
 			pass.recordOutcome(moved, err)
 			return err
 		})
+	}
+}
+
+// waitForWorker returns once a move has ended or the tablet's share has grown, if the pass is at its limit. The backlog
+// includes the running moves, or the share would shrink while rows still wait.
+func (pass *movePass) waitForWorker() {
+	for {
+		for ; len(pass.endedMoves) > 0; pass.runningCount-- {
+			<-pass.endedMoves
+		}
+		waitingCount := max(1, pass.remainingBytes/pass.policy.GetRowSize())
+		pass.Shares.SetBacklog(pass.Cluster.GetMap(), workload.MoveWork, waitingCount+int64(pass.runningCount))
+		if pass.runningCount < pass.getConcurrency() {
+			return
+		}
+		select {
+		case <-pass.endedMoves:
+			pass.runningCount--
+		case <-time.After(shareCheckInterval):
+		}
 	}
 }
 

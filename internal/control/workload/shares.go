@@ -61,7 +61,7 @@ func (kind Kind) getEqualLimit(clusterMap *cluster.Map) int {
 
 // Shares holds one tablet's shares. It is safe for concurrent use, and its zero value has equal shares.
 type Shares struct {
-	// hasNewBacklog, if not nil, wakes runReports.
+	// hasNewBacklog, if not nil, wakes RunReports.
 	hasNewBacklog chan struct{}
 	// IsRepairDue is from the latest pass of the scheduler.
 	isRepairDue atomic.Bool
@@ -72,7 +72,7 @@ type Shares struct {
 	fractions [len(Backlogs{})]float64
 }
 
-// NewShares returns equal shares, for which runReports can run.
+// NewShares returns equal shares, for which RunReports can run.
 func NewShares() *Shares { return &Shares{hasNewBacklog: make(chan struct{}, 1)} }
 
 // SetDueRepairs records whether the tablet has a repair that has not failed.
@@ -140,9 +140,9 @@ func (shares *Shares) applyTotals(earlier, reported, totals Backlogs) {
 	}
 }
 
-// runReports calls exchange while the tablet has a backlog, and once afterwards, until ctx ends. onChange follows each
+// RunReports calls exchange while the tablet has a backlog, and once afterwards, until ctx ends. onChange follows each
 // answer. A failure leaves the shares as they are.
-func (shares *Shares) runReports(
+func (shares *Shares) RunReports(
 	ctx context.Context, exchange func(context.Context, Backlogs) (Backlogs, error), onChange func(),
 ) {
 	var earlier Backlogs
@@ -174,7 +174,7 @@ func (shares *Shares) runReports(
 
 // ReportBacklogs exchanges the backlogs of the tablet id with the root until ctx ends. onChange follows each answer.
 func (shares *Shares) ReportBacklogs(ctx context.Context, client *mapclient.Client, id tablet.ID, onChange func()) {
-	shares.runReports(ctx, func(ctx context.Context, own Backlogs) (Backlogs, error) {
+	shares.RunReports(ctx, func(ctx context.Context, own Backlogs) (Backlogs, error) {
 		return ExchangeBacklogs.Call(ctx, client.Router, metadata.RootTablet, backlogReport{id, own})
 	}, onChange)
 }

@@ -60,7 +60,7 @@ func TestWorkersFollowTheBacklogs(t *testing.T) {
 		tablets := make([]Shares, 3)
 		for index := range tablets {
 			tablets[index].hasNewBacklog = make(chan struct{}, 1)
-			go tablets[index].runReports(t.Context(), func(ctx context.Context, own Backlogs) (Backlogs, error) {
+			go tablets[index].RunReports(t.Context(), func(ctx context.Context, own Backlogs) (Backlogs, error) {
 				callCount <- struct{}{}
 				return root.RecordReport(ctx, backlogReport{tablet.ID(index), own})
 			}, func() {})
