@@ -63,18 +63,20 @@ func checkIsolation(t *testing.T, owner, other *minio.Core) {
 	require.NoError(t, err)
 
 	for operation, err := range map[string]error{
-		"HeadBucket":            keepError(other.BucketExists(ctx, bucket)),
-		"DeleteBucket":          other.RemoveBucket(ctx, bucket),
-		"GetBucketVersioning":   keepError(other.GetBucketVersioning(ctx, bucket)),
-		"PutBucketVersioning":   other.EnableVersioning(ctx, bucket),
-		"GetBucketTagging":      keepError(other.GetBucketTagging(ctx, bucket)),
-		"CopyObject from":       copyText(ctx, other, bucket, "other"),
-		"CopyObject to":         copyText(ctx, other, "other", bucket),
-		"UploadPartCopy from":   keepError(other.CopyObjectPart(ctx, bucket, "key", "other", "upload", otherUploadID, 1, 0, -1, nil)),
-		"DeleteBucketTagging":   other.RemoveBucketTagging(ctx, bucket),
-		"GetObjectTagging":      keepError(other.GetObjectTagging(ctx, bucket, "key", minio.GetObjectTaggingOptions{})),
-		"DeleteObjectTagging":   other.RemoveObjectTagging(ctx, bucket, "key", minio.RemoveObjectTaggingOptions{}),
-		"ListObjectVersions":    (<-other.Client.ListObjects(ctx, bucket, minio.ListObjectsOptions{WithVersions: true})).Err,
+		"HeadBucket":          keepError(other.BucketExists(ctx, bucket)),
+		"DeleteBucket":        other.RemoveBucket(ctx, bucket),
+		"GetBucketVersioning": keepError(other.GetBucketVersioning(ctx, bucket)),
+		"PutBucketVersioning": other.EnableVersioning(ctx, bucket),
+		"GetBucketTagging":    keepError(other.GetBucketTagging(ctx, bucket)),
+		"CopyObject from":     copyText(ctx, other, bucket, "other"),
+		"CopyObject to":       copyText(ctx, other, "other", bucket),
+		"UploadPartCopy from": keepError(other.CopyObjectPart(ctx, bucket, "key", "other", "upload", otherUploadID,
+			1, 0, -1, nil)),
+		"DeleteBucketTagging": other.RemoveBucketTagging(ctx, bucket),
+		"GetObjectTagging":    keepError(other.GetObjectTagging(ctx, bucket, "key", minio.GetObjectTaggingOptions{})),
+		"DeleteObjectTagging": other.RemoveObjectTagging(ctx, bucket, "key", minio.RemoveObjectTaggingOptions{}),
+		"ListObjectVersions": (<-other.Client.ListObjects(ctx, bucket,
+			minio.ListObjectsOptions{WithVersions: true})).Err,
 		"ListObjects":           keepError(other.ListObjects(bucket, "", "", "", 10)),
 		"GetObject":             getText(ctx, other, bucket, "key"),
 		"HeadObject":            keepError(other.StatObject(ctx, bucket, "key", minio.StatObjectOptions{})),
@@ -83,14 +85,16 @@ func checkIsolation(t *testing.T, owner, other *minio.Core) {
 		"CreateMultipartUpload": keepError(other.NewMultipartUpload(ctx, bucket, "key", minio.PutObjectOptions{})),
 		"ListMultipartUploads":  keepError(other.ListMultipartUploads(ctx, bucket, "", "", "", "", 10)),
 		"ListParts":             keepError(other.ListObjectParts(ctx, bucket, "upload", uploadID, 0, 10)),
-		"UploadPart":            keepError(other.PutObjectPart(ctx, bucket, "upload", uploadID, 1, strings.NewReader("x"), 1, minio.PutObjectPartOptions{})),
-		"AbortMultipartUpload":  other.AbortMultipartUpload(ctx, bucket, "upload", uploadID),
+		"UploadPart": keepError(other.PutObjectPart(ctx, bucket, "upload", uploadID, 1,
+			strings.NewReader("x"), 1, minio.PutObjectPartOptions{})),
+		"AbortMultipartUpload": other.AbortMultipartUpload(ctx, bucket, "upload", uploadID),
 	} {
 		require.Equal(t, "AccessDenied", getErrorCode(err), "%s: %v", operation, err)
 	}
 	require.Equal(t, "NoSuchUpload", getErrorCode(other.AbortMultipartUpload(ctx, "other", "upload", uploadID)))
 	require.Equal(t, "BucketAlreadyExists", getErrorCode(other.MakeBucket(ctx, bucket, minio.MakeBucketOptions{})))
-	require.Equal(t, "BucketAlreadyOwnedByYou", getErrorCode(owner.MakeBucket(ctx, bucket, minio.MakeBucketOptions{ObjectLocking: true})))
+	require.Equal(t, "BucketAlreadyOwnedByYou",
+		getErrorCode(owner.MakeBucket(ctx, bucket, minio.MakeBucketOptions{ObjectLocking: true})))
 	for expected, client := range map[string]*minio.Core{bucket: owner, "other": other} {
 		buckets, err := client.ListBuckets(ctx)
 		require.NoError(t, err)
@@ -127,7 +131,9 @@ func checkGrantsAndRevocation(t *testing.T, cluster *testCluster, manager custom
 	key := cluster.createKey(manager.Customer, "--bucket", bucket, "--rights", "write")
 	waitForCode := func(expected string) {
 		for _, gateway := range key.gateways {
-			waitUntil(t, "a read fails with "+expected, func() bool { return getErrorCode(getText(ctx, gateway, bucket, "key")) == expected })
+			waitUntil(t, "a read fails with "+expected, func() bool {
+				return getErrorCode(getText(ctx, gateway, bucket, "key")) == expected
+			})
 		}
 	}
 	for _, gateway := range key.gateways {
@@ -144,11 +150,15 @@ func checkGrantsAndRevocation(t *testing.T, cluster *testCluster, manager custom
 	cluster.runAdminCommand("key", "grant", key.AccessKey, "--bucket", bucket, "--rights", "read")
 	cluster.runAdminCommand("key", "revoke", key.AccessKey)
 	waitForCode("InvalidAccessKeyId")
-	requireFailure(t, cluster.newAdminCommand("key", "grant", key.AccessKey, "--bucket", "*", "--rights", "all"), "is revoked")
+	requireFailure(t, cluster.newAdminCommand("key", "grant", key.AccessKey, "--bucket", "*", "--rights", "all"),
+		"is revoked")
 
-	keys := decodeJSON[[]customeradmin.KeyReport](t, cluster.runAdminCommand("key", "list", "--customer", manager.Customer, "--json"))
+	keys := decodeJSON[[]customeradmin.KeyReport](t,
+		cluster.runAdminCommand("key", "list", "--customer", manager.Customer, "--json"))
 	require.Len(t, keys, 2)
-	require.Equal(t, map[string][]string{"*": {"read", "write", "delete", "manage", "delete-version", "set-retention"}}, keys[0].Grants)
+	require.Equal(t, map[string][]string{
+		"*": {"read", "write", "delete", "manage", "delete-version", "set-retention"},
+	}, keys[0].Grants)
 	require.Equal(t, []bool{false, true}, []bool{keys[0].IsRevoked, keys[1].IsRevoked})
 }
 
@@ -190,7 +200,8 @@ func checkSecretsArePrivate(t *testing.T, cluster *testCluster, secretKeys ...st
 		}
 	}
 	for _, secretKey := range secretKeys {
-		require.False(t, strings.Contains(outputs, secretKey), "a log, a configuration file or a listing holds a secret key")
+		require.False(t, strings.Contains(outputs, secretKey),
+			"a log, a configuration file or a listing holds a secret key")
 	}
 }
 
@@ -249,11 +260,13 @@ func checkCertificateReload(t *testing.T, cluster *testCluster) {
 	require.NoError(t, config.WriteSecretFile(manifest.CAFile, authorityPEM))
 	for _, endpoint := range manifest.S3Endpoints {
 		waitUntil(t, endpoint+" serves the new certificate", func() bool {
-			connection, err := tls.Dial("tcp", strings.TrimPrefix(endpoint, "https://"), loadTLSConfig(t, manifest.CAFile))
+			connection, err := tls.Dial("tcp", strings.TrimPrefix(endpoint, "https://"),
+				loadTLSConfig(t, manifest.CAFile))
 			return err == nil && connection.Close() == nil
 		})
 	}
 	for _, subcommand := range []string{"load", "verify"} {
-		requireSuccess(t, newCommand(t, nil, executable, "bench", subcommand, "--cluster", cluster.directory, "--count", "4"))
+		requireSuccess(t, newCommand(t, nil, executable, "bench", subcommand, "--cluster", cluster.directory,
+			"--count", "4"))
 	}
 }

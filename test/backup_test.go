@@ -43,7 +43,8 @@ func (cluster *testCluster) backUpUnderTraffic() (directory string) {
 	go func() {
 		var err error
 		for round := 0; err == nil && ctx.Err() == nil; round++ {
-			err = cluster.client.PutObjects(t.Context(), workload.NewObjects("traffic/"+strconv.Itoa(round)+"/", backupObjectSizes[:8]))
+			err = cluster.client.PutObjects(t.Context(),
+				workload.NewObjects("traffic/"+strconv.Itoa(round)+"/", backupObjectSizes[:8]))
 		}
 		results <- err
 	}()
@@ -62,7 +63,9 @@ func (cluster *testCluster) hashShardFiles() map[string]xxh3.Uint128 {
 }
 
 // requireFilesSurvive writes, deletes and runs all background work, none of which may change a file of expectedHashes.
-func (cluster *testCluster) requireFilesSurvive(expectedHashes map[string]xxh3.Uint128, deleted []workload.Object, profile string) {
+func (cluster *testCluster) requireFilesSurvive(
+	expectedHashes map[string]xxh3.Uint128, deleted []workload.Object, profile string,
+) {
 	added := cluster.putObjects("added/", backupObjectSizes)
 	require.NoError(cluster.t, cluster.client.DeleteObjects(cluster.t.Context(), deleted))
 	requireFailure(cluster.t, cluster.newAdminCommand("gc", "--wait"), "has skipped the quarantined shard files")
@@ -90,7 +93,8 @@ func (cluster *testCluster) replaceShards() {
 
 func (cluster *testCluster) requireUnreadable(expected []workload.Object) {
 	var keys, expectedKeys []string
-	for _, object := range decodeJSON[dataadmin.DamageReport](cluster.t, cluster.runAdminCommand("object", "damaged", "--json")).Objects {
+	for _, object := range decodeJSON[dataadmin.DamageReport](cluster.t,
+		cluster.runAdminCommand("object", "damaged", "--json")).Objects {
 		require.Equal(cluster.t, "unreadable", object.Condition, object.Key)
 		keys = append(keys, object.Key)
 	}
@@ -109,7 +113,8 @@ func TestRestoreKeepsNewerData(t *testing.T) {
 		// Both kinds of volume lose all their rows after the backup: by a deletion of their files, and by punches.
 		deleted := cluster.putObjects("deleted-volume/", backupObjectSizes[:4])
 		cluster.runAdminCommand("gc", "--wait", "--no-pack")
-		kept, garbage := cluster.putObjects("kept/", backupObjectSizes), cluster.putObjects("garbage/", backupObjectSizes)
+		kept := cluster.putObjects("kept/", backupObjectSizes)
+		garbage := cluster.putObjects("garbage/", backupObjectSizes)
 		deleted = append(deleted, cluster.putObjects("deleted-row/", backupObjectSizes[:4])...)
 		require.NoError(t, cluster.client.DeleteObjects(t.Context(), garbage))
 		olderBackup := cluster.backUpUnderTraffic()
@@ -200,7 +205,8 @@ func checkRelease(t *testing.T, cluster *testCluster, objects []workload.Object)
 	cluster.verifyObjects(objects)
 	status := cluster.getStatus()
 	require.Nil(t, status.Quarantine)
-	require.Equal(t, status.StoredBytes, countStoredBlocks(t, listShardFiles(t, cluster.readManifest().Nodes...))*shard.BlockSize)
+	require.Equal(t, status.StoredBytes,
+		countStoredBlocks(t, listShardFiles(t, cluster.readManifest().Nodes...))*shard.BlockSize)
 }
 
 // addServer starts a node that the manifest does not list, with the credentials of the first node.
@@ -208,15 +214,22 @@ func (cluster *testCluster) addServer(role config.Role, portOffset int) (exits c
 	t := cluster.t
 	settings, err := config.LoadServer(cluster.readManifest().Nodes[0].ConfigFile)
 	require.NoError(t, err)
-	formatAddress := func(offset int) string { return "127.0.0.1:" + strconv.Itoa(cluster.basePort+reservedPortCount-offset) }
+	formatAddress := func(offset int) string {
+		return "127.0.0.1:" + strconv.Itoa(cluster.basePort+reservedPortCount-offset)
+	}
 	settings.Name, settings.Roles, settings.Directory = string(role), []config.Role{role}, t.TempDir()
-	settings.Address, settings.ListenAddress, settings.S3Address, settings.S3Domain, settings.AccessLogFile = formatAddress(portOffset), "", "", "", ""
+	settings.Address = formatAddress(portOffset)
+	settings.ListenAddress = ""
+	settings.S3Address = ""
+	settings.S3Domain = ""
+	settings.AccessLogFile = ""
 	if role == config.RoleGateway {
 		settings.S3Address = formatAddress(portOffset + 1)
 	}
 	path := filepath.Join(t.TempDir(), "node.yaml")
 	require.NoError(t, config.WriteFile(path, settings))
-	command, exits, log := newCommand(t, nil, executable, "server", "--config", path), make(chan error, 1), &bytes.Buffer{}
+	command, exits, log := newCommand(t, nil, executable, "server", "--config", path), make(chan error,
+		1), &bytes.Buffer{}
 	command.Stderr = log
 	require.NoError(t, command.Start())
 	go func() {
@@ -231,14 +244,17 @@ func (cluster *testCluster) addServer(role config.Role, portOffset int) (exits c
 		if len(exits) > 0 {
 			require.FailNow(t, "the node has exited", log.String())
 		}
-		return slices.ContainsFunc(cluster.getStatus().Nodes, func(node statusadmin.NodeStatus) bool { return node.Name == settings.Name })
+		return slices.ContainsFunc(cluster.getStatus().Nodes, func(node statusadmin.NodeStatus) bool {
+			return node.Name == settings.Name
+		})
 	})
 	return exits, log
 }
 
 func TestRestoreOntoChangedNodes(t *testing.T) {
 	cluster := startCluster(t, "--nodes", "9", "--tablets", "1")
-	objects, owner := cluster.putObjects("kept/", backupObjectSizes), cluster.createKey("owner", "--rights", "all").gateways[0]
+	objects := cluster.putObjects("kept/", backupObjectSizes)
+	owner := cluster.createKey("owner", "--rights", "all").gateways[0]
 	require.NoError(t, owner.MakeBucket(t.Context(), lockedBucket, minio.MakeBucketOptions{ObjectLocking: true}))
 	contents, versions := putLockedVersions(t, owner), listVersions(t, owner)
 	gatewayExits, gatewayLog := cluster.addServer(config.RoleGateway, 2)
@@ -253,7 +269,8 @@ func TestRestoreOntoChangedNodes(t *testing.T) {
 		require.NoError(t, os.RemoveAll(node.Directory))
 	}
 	requireSuccess(t, cluster.newDevCommand("start-node", listNodeNames(lostNodes)...))
-	requireFailure(t, cluster.newAdminCommand("metadata", "restore", directory, "--max-missing-nodes", "1"), "pass --max-missing-nodes 2")
+	requireFailure(t, cluster.newAdminCommand("metadata", "restore", directory, "--max-missing-nodes", "1"),
+		"pass --max-missing-nodes 2")
 	report := cluster.restoreMetadata(directory)
 	require.Equal(t, listNodeNames(lostNodes), report.MissingNodes)
 	require.Equal(t, 11, report.NodeCount, "the storage node that joined after the backup must have announced itself")
@@ -261,14 +278,21 @@ func TestRestoreOntoChangedNodes(t *testing.T) {
 	require.Error(t, <-gatewayExits)
 	require.Contains(t, gatewayLog.String(), "has cached the earlier state")
 
-	rule := lifecycle.Rule{ID: "all", Status: "Enabled", Expiration: lifecycle.Expiration{Date: lifecycle.ExpirationDate{Time: time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC)}}}
-	require.NoError(t, owner.SetBucketLifecycle(t.Context(), lockedBucket, &lifecycle.Configuration{Rules: []lifecycle.Rule{rule}}))
+	rule := lifecycle.Rule{
+		ID: "all", Status: "Enabled", Expiration: lifecycle.Expiration{
+			Date: lifecycle.ExpirationDate{Time: time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC)},
+		},
+	}
+	require.NoError(t, owner.SetBucketLifecycle(t.Context(), lockedBucket,
+		&lifecycle.Configuration{Rules: []lifecycle.Rule{rule}}))
 	// A new leader applies the rules at once, unless they are suspended.
 	requireSuccess(t, cluster.newDevCommand("down"))
 	cluster.restartNodes(listNodeNames(cluster.readManifest().Nodes))
 	cluster.verifyObjects(objects)
 	verifyVersions(t, owner, versions, contents)
-	require.Equal(t, []string{"AccessDenied", "AccessDenied", "AccessDenied"}, removeVersions(t, owner, versions, false))
+	require.Equal(t, []string{
+		"AccessDenied", "AccessDenied", "AccessDenied",
+	}, removeVersions(t, owner, versions, false))
 	cluster.runAdminCommand("metadata", "release-quarantine", "--delete-newer-data")
 	waitUntil(t, "both keys expire", func() bool { return len(listVersions(t, owner)) == len(versions)+2 })
 }
@@ -288,7 +312,8 @@ func TestRestoreOfFirstReleaseBackupAfterMoves(t *testing.T) {
 
 	require.NoError(t, os.RemoveAll(filepath.Join(cluster.nodes[0].Directory, server.MetadataSubdirectory)))
 	cluster.startNodes()
-	report := decodeJSON[backup.RestoreReport](t, cluster.runAdminCommand("metadata", "restore", filepath.Join(cluster.directory, "backup"), "--json"))
+	report := decodeJSON[backup.RestoreReport](t,
+		cluster.runAdminCommand("metadata", "restore", filepath.Join(cluster.directory, "backup"), "--json"))
 	require.Zero(t, report.LostRowCount)
 	require.Positive(t, report.MovedExtentCount)
 	cluster.waitForNodes()

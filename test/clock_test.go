@@ -29,7 +29,8 @@ const (
 )
 
 func putAndStat(t *testing.T, client minio.Core, bucket, key, text string) minio.ObjectInfo {
-	_, err := client.Client.PutObject(t.Context(), bucket, key, strings.NewReader(text), int64(len(text)), minio.PutObjectOptions{SendContentMd5: true})
+	_, err := client.Client.PutObject(t.Context(), bucket, key, strings.NewReader(text), int64(len(text)),
+		minio.PutObjectOptions{SendContentMd5: true})
 	require.NoError(t, err)
 	info, err := client.StatObject(t.Context(), bucket, key, minio.StatObjectOptions{})
 	require.NoError(t, err)
@@ -39,11 +40,13 @@ func putAndStat(t *testing.T, client minio.Core, bucket, key, text string) minio
 // createRetainingBucket creates a bucket whose versions are in COMPLIANCE mode for dayCount days.
 func createRetainingBucket(t *testing.T, client minio.Core, bucket string, dayCount uint) {
 	require.NoError(t, client.MakeBucket(t.Context(), bucket, minio.MakeBucketOptions{ObjectLocking: true}))
-	require.NoError(t, client.SetObjectLockConfig(t.Context(), bucket, new(minio.Compliance), &dayCount, new(minio.Days)))
+	require.NoError(t, client.SetObjectLockConfig(t.Context(), bucket, new(minio.Compliance), &dayCount,
+		new(minio.Days)))
 }
 
 func requireLocked(t *testing.T, client minio.Core, bucket string, version minio.ObjectInfo) {
-	err := client.RemoveObject(t.Context(), bucket, version.Key, minio.RemoveObjectOptions{VersionID: version.VersionID})
+	err := client.RemoveObject(t.Context(), bucket, version.Key,
+		minio.RemoveObjectOptions{VersionID: version.VersionID})
 	require.Equal(t, "AccessDenied", getErrorCode(err), "deletion of a locked version")
 }
 
@@ -60,11 +63,15 @@ func runExpiryPass(t *testing.T, client minio.Core, bucket string) {
 	const lastKey = "~last"
 	require.NoError(t, client.RemoveObject(t.Context(), bucket, lastKey, minio.RemoveObjectOptions{}))
 	require.NoError(t, client.SetBucketLifecycle(t.Context(), bucket, &lifecycle.Configuration{Rules: []lifecycle.Rule{
-		{ID: "versions", Status: "Enabled", Expiration: lifecycle.Expiration{Days: 1}, NoncurrentVersionExpiration: lifecycle.NoncurrentVersionExpiration{NoncurrentDays: 1}},
+		{
+			ID: "versions", Status: "Enabled", Expiration: lifecycle.Expiration{Days: 1},
+			NoncurrentVersionExpiration: lifecycle.NoncurrentVersionExpiration{NoncurrentDays: 1},
+		},
 		{ID: "markers", Status: "Enabled", Expiration: lifecycle.Expiration{DeleteMarker: true}},
 	}}))
 	waitUntil(t, "the lifecycle pass has ended", func() bool {
-		return len(slices.Collect(client.ListObjectsIter(t.Context(), bucket, minio.ListObjectsOptions{WithVersions: true, Prefix: lastKey}))) == 0
+		return len(slices.Collect(client.ListObjectsIter(t.Context(), bucket,
+			minio.ListObjectsOptions{WithVersions: true, Prefix: lastKey}))) == 0
 	})
 }
 
@@ -99,7 +106,8 @@ func testLeaderBehind(t *testing.T, cluster skewedCluster) {
 	createRetainingBucket(t, client, bucket, 1)
 	cluster.stepClock(leader, -25*time.Hour)
 	version := putAndStat(t, client, bucket, "key", "content")
-	require.Contains(t, cluster.runAdminCommand("status"), "the clock of node "+leader+" is 25h0m0s behind the cluster time")
+	require.Contains(t, cluster.runAdminCommand("status"),
+		"the clock of node "+leader+" is 25h0m0s behind the cluster time")
 	cluster.stepClock(leader, 0)
 	requireRetainedForOneDay(t, client, bucket, version)
 	require.Empty(t, cluster.getStatus().Warnings)
@@ -133,7 +141,8 @@ func testLeaderAheadWithTransfers(t *testing.T, cluster skewedCluster) {
 	// The object exceeds a read window and the socket buffers, so that half of it makes the transfers take leases.
 	client, data := cluster.newS3Client(0), generateBytes(96*mebibyte)
 	putData := func(key string, body io.Reader) error {
-		_, err := client.PutObject(t.Context(), bucketName, key, body, int64(len(data)), "", "", minio.PutObjectOptions{DisableContentSha256: true})
+		_, err := client.PutObject(t.Context(), bucketName, key, body, int64(len(data)), "", "",
+			minio.PutObjectOptions{DisableContentSha256: true})
 		return err
 	}
 	require.NoError(t, putData("download", bytes.NewReader(data)))
@@ -191,7 +200,8 @@ func testGatewayDaysBehind(t *testing.T, cluster skewedCluster) {
 	uploadResult := make(chan error, 1)
 	go func() {
 		defer source.Close()
-		_, err := wrong.PutObject(t.Context(), bucket, "key", source, int64(len(data)), "", "", minio.PutObjectOptions{DisableContentSha256: true})
+		_, err := wrong.PutObject(t.Context(), bucket, "key", source, int64(len(data)), "", "",
+			minio.PutObjectOptions{DisableContentSha256: true})
 		uploadResult <- err
 	}()
 	_, err := sink.Write(data[:len(data)-1])
@@ -225,7 +235,8 @@ func testAdministratorBehind(t *testing.T, cluster skewedCluster) {
 	offsetPath := filepath.Join(t.TempDir(), "offset")
 	writeClockOffset(t, offsetPath, -10*oneYear)
 	environment := []string{"RESTRIPE_CONFIG=" + cluster.readManifest().AdminConfig, "CLOCK_OFFSET_FILE=" + offsetPath}
-	output := requireSuccess(t, newCommand(t, environment, getSkewedExecutable(t), "key", "create", "--customer", "skewed", "--json"))
+	output := requireSuccess(t,
+		newCommand(t, environment, getSkewedExecutable(t), "key", "create", "--customer", "skewed", "--json"))
 	require.WithinDuration(t, time.Now(), decodeJSON[customeradmin.KeyReport](t, output).CreatedAt, timeTolerance)
 }
 
@@ -253,7 +264,8 @@ func testGatewayStartsAhead(t *testing.T, cluster skewedCluster) {
 	require.WithinDuration(t, time.Now(), date, timeTolerance)
 
 	policy := minio.NewPostPolicy()
-	require.NoError(t, errors.Join(policy.SetBucket(bucketName), policy.SetKey("form"), policy.SetExpires(time.Now().UTC().Add(time.Hour))))
+	require.NoError(t, errors.Join(policy.SetBucket(bucketName), policy.SetKey("form"),
+		policy.SetExpires(time.Now().UTC().Add(time.Hour))))
 	target, fields, err := client.PresignedPostPolicy(t.Context(), policy)
 	require.NoError(t, err)
 	var body bytes.Buffer
@@ -270,7 +282,8 @@ func testGatewayStartsAhead(t *testing.T, cluster skewedCluster) {
 
 	uploadID, err := client.NewMultipartUpload(t.Context(), bucket, "upload", minio.PutObjectOptions{})
 	require.NoError(t, err)
-	_, err = client.PutObjectPart(t.Context(), bucket, "upload", uploadID, 1, strings.NewReader("part"), 4, minio.PutObjectPartOptions{})
+	_, err = client.PutObjectPart(t.Context(), bucket, "upload", uploadID, 1, strings.NewReader("part"), 4,
+		minio.PutObjectPartOptions{})
 	require.NoError(t, err)
 	parts, err := client.ListObjectParts(t.Context(), bucket, "upload", uploadID, 0, 1)
 	require.NoError(t, err)
@@ -287,7 +300,8 @@ func testGatewayStartsAhead(t *testing.T, cluster skewedCluster) {
 // The leader has never had a right clock, and has few voters to outvote it.
 func TestLeaderThatStartsWithWrongClock(t *testing.T) {
 	const bucket = "retained"
-	cluster := startSkewedCluster(t, "--nodes", "4", "--racks", "4", "--gateways", "1", "--data-slots", "2", "--parity-slots", "1", "--profile", "2+1")
+	cluster := startSkewedCluster(t, "--nodes", "4", "--racks", "4", "--gateways", "1", "--data-slots", "2",
+		"--parity-slots", "1", "--profile", "2+1")
 	client, wrongNode := cluster.newS3Client(0), cluster.getStatus().Tablets[1].Members[1]
 	createRetainingBucket(t, client, bucket, 1)
 	before := putAndStat(t, client, bucket, "before", "content")

@@ -15,7 +15,8 @@ import (
 	"restripe/internal/devtools/workload"
 )
 
-// startCohortCluster has two cohorts without a spare node, and data in both: n00 to n14 with 6+3, and n15 to n29 with 12+3.
+// startCohortCluster has two cohorts without a spare node, and data in both: n00 to n14 with 6+3, and n15 to n29 with
+// 12+3.
 func startCohortCluster(t *testing.T) (*testCluster, []workload.Object) {
 	cluster := startCluster(t, "--nodes", "30", "--racks", "5", "--cohorts", "2", "--tablets", "1",
 		"--chunk-size", "64KiB", "--volume-size", "3MiB", "--repair-delay", "1h")
@@ -31,13 +32,16 @@ func startCohortCluster(t *testing.T) (*testCluster, []workload.Object) {
 func (cluster *testCluster) waitForPolicy() statusadmin.Status {
 	cluster.t.Helper()
 	cluster.waitUntilHealthy()
-	waitUntil(cluster.t, "every volume has its policy's profile", func() bool { return cluster.getStatus().LogicalBytesOffPolicy == 0 })
+	waitUntil(cluster.t, "every volume has its policy's profile", func() bool {
+		return cluster.getStatus().LogicalBytesOffPolicy == 0
+	})
 	return cluster.getStatus()
 }
 
 func TestDrainOfSmallCohortNeedsFlagAndMovesWholeVolumes(t *testing.T) {
 	cluster, objects := startCohortCluster(t)
-	cluster.requireCommandFailure("node drain n29", "cohort c1 would keep 14 nodes in 5 racks, and a volume needs 15 nodes")
+	cluster.requireCommandFailure("node drain n29",
+		"cohort c1 would keep 14 nodes in 5 racks, and a volume needs 15 nodes")
 	require.False(t, cluster.getNodeEntry("n29").IsDraining)
 
 	cluster.runAdminCommand("node", "drain", "n29", "--allow-other-cohorts")
@@ -45,7 +49,8 @@ func TestDrainOfSmallCohortNeedsFlagAndMovesWholeVolumes(t *testing.T) {
 	require.Zero(t, cluster.waitForPolicy().LogicalBytesShared)
 	cohorts := cluster.listCohorts()
 	require.Equal(t, map[string]int64{"6+3": sumSizes(objects)}, cohorts[0].LogicalBytesByProfile)
-	// These writes take nodes of c1 if one of c0 is slow. TestNewVolumeIsNotSharedWithACohortThatIsTooSmall checks their placement.
+	// These writes take nodes of c1 if one of c0 is slow. TestNewVolumeIsNotSharedWithACohortThatIsTooSmall checks
+	// their placement.
 	objects = append(objects, cluster.putObjects("later/", slices.Repeat([]int64{3 * mebibyte}, 4))...)
 	require.Equal(t, map[string]int64{"6+3": sumSizes(objects)}, cluster.waitForPolicy().LogicalBytesByProfile)
 	require.Contains(t, cluster.runAdminCommand("cohort", "list"), "14 of 15, 1 draining")
@@ -84,22 +89,28 @@ func TestRebalanceUndoesSharingByRepair(t *testing.T) {
 }
 
 func TestBlockedWaveStopsAdviceOnlyForItsCohort(t *testing.T) {
-	cluster := startCluster(t, "--nodes", "30", "--racks", "15", "--cohorts", "2", "--tablets", "1", "--profile", "12+3", "--chunk-size", "64KiB", "--volume-size", "3MiB")
+	cluster := startCluster(t, "--nodes", "30", "--racks", "15", "--cohorts", "2", "--tablets", "1",
+		"--profile", "12+3", "--chunk-size", "64KiB", "--volume-size", "3MiB")
 	cluster.putObjectsInBothCohorts(4, 3*mebibyte)
 	cluster.destroyShards("n26", "n27", "n28", "n29")
 	cluster.runAdminCommand("convert", "--to", "12+2", "--cohort", "c1")
-	waitUntil(t, "the wave is blocked", func() bool { return cluster.getConversion().State == waveadmin.ConversionBlocked })
+	waitUntil(t, "the wave is blocked", func() bool {
+		return cluster.getConversion().State == waveadmin.ConversionBlocked
+	})
 	files := writeSyntheticDriveStats(t)
 	for _, name := range []string{"c0", "c1"} {
 		cluster.runAdminCommand("cohort", "import", "--model", "AGING="+name, files)
 		require.Contains(t, cluster.runAdminCommand("advise", "--cohort", name), "to 6+3")
 	}
 	cluster.runAdminCommand("settings", "--apply-advice")
-	waitUntil(t, "the advice is applied to c0", func() bool { return cluster.listCohorts()[0].LogicalBytesByProfile["12+3"] == 0 })
+	waitUntil(t, "the advice is applied to c0", func() bool {
+		return cluster.listCohorts()[0].LogicalBytesByProfile["12+3"] == 0
+	})
 	require.Equal(t, "map[c0:6+3 c1:12+2]", fmt.Sprint(cluster.getConversion().Targets))
 }
 
-// restartWithConfigChange replaces oldText with newText in the configuration file of the node name, and restarts the node.
+// restartWithConfigChange replaces oldText with newText in the configuration file of the node name, and restarts the
+// node.
 func (cluster *testCluster) restartWithConfigChange(name, oldText, newText string) {
 	cluster.t.Helper()
 	path := cluster.getManifestNode(name).ConfigFile
@@ -111,7 +122,8 @@ func (cluster *testCluster) restartWithConfigChange(name, oldText, newText strin
 	cluster.restartNodes([]string{name})
 }
 
-// waitForDueConversions returns after every conversion that may run has run, because a volume converts before it is scrubbed.
+// waitForDueConversions returns after every conversion that may run has run, because a volume converts before it is
+// scrubbed.
 func (cluster *testCluster) waitForDueConversions() statusadmin.Status {
 	cluster.t.Helper()
 	cluster.runAdminCommand("scrub", "--wait")
@@ -166,7 +178,9 @@ func TestConversionOfOneCohortKeepsAnotherPaused(t *testing.T) {
 	cluster.runAdminCommand("convert", "pause", "--cohort", "c1")
 	require.Equal(t, sumSizes(objects), cluster.waitForDueConversions().LogicalBytesByProfile["6+3"])
 	cluster.runAdminCommand("convert", "resume", "--cohort", "c0")
-	waitUntil(t, "the merge of c0 finishes", func() bool { return cluster.getConversion().State == waveadmin.ConversionFinished })
+	waitUntil(t, "the merge of c0 finishes", func() bool {
+		return cluster.getConversion().State == waveadmin.ConversionFinished
+	})
 	require.Equal(t, narrowBytes, cluster.getStatus().LogicalBytesByProfile["12+3"])
 	cluster.verifyObjects(objects)
 }

@@ -37,14 +37,17 @@ func TestColdStartWithFiveOfEightServers(t *testing.T) {
 	err := c.client.VerifyObjects(t.Context(), objects[:1])
 	require.Equal(t, 503, getStatusCode(err))
 	require.ErrorContains(t, err, remedy)
-	requireFailure(t, c.newAdminCommand("node", "declare-lost", "--risk-losing-writes", c.metadataNames[0]), "HOST:PORT")
+	requireFailure(t, c.newAdminCommand("node", "declare-lost", "--risk-losing-writes", c.metadataNames[0]),
+		"HOST:PORT")
 	// The command learns of the other servers from its only seed that runs.
 	c.setAdminSeeds(c.metadataNames[:4]...)
-	report := decodeJSON[recoveryadmin.LossReport](t, c.runAdminCommand(append([]string{"node", "declare-lost", "--risk-losing-writes", "--json"}, absent...)...))
+	report := decodeJSON[recoveryadmin.LossReport](t,
+		c.runAdminCommand(append([]string{"node", "declare-lost", "--risk-losing-writes", "--json"}, absent...)...))
 	require.Equal(t, c.listAddresses(c.metadataNames[3:]), report.ReachedServers)
 	require.Equal(t, []tablet.ID{0, 1}, report.RecoveringTablets)
 	objects = append(objects, c.putObjects("declared/", 1)...)
-	requireFailure(t, c.newAdminCommand("node", "declare-lost", "--risk-losing-writes", c.nodes[c.gatewayNames[0]].S3Address), "no node has the address")
+	requireFailure(t, c.newAdminCommand("node", "declare-lost",
+		"--risk-losing-writes", c.nodes[c.gatewayNames[0]].S3Address), "no node has the address")
 
 	c.startNodes(c.metadataNames[:3]...)
 	c.waitUntilUp(c.metadataNames...)
@@ -66,24 +69,31 @@ func TestDrainOfOneOfEightServersLeavesSevenVoters(t *testing.T) {
 	objects := c.putObjects("objects/", 1)
 	drained := c.waitUntilUp().Tablets[0].Leader
 	c.runAdminCommand("node", "drain", "--wait", drained)
-	status := c.waitForStatus("the tablets have 7 voters", func(status statusadmin.Status) bool { return hasVoterCount(status, 7) })
+	status := c.waitForStatus("the tablets have 7 voters", func(status statusadmin.Status) bool {
+		return hasVoterCount(status, 7)
+	})
 	require.Equal(t, 3, status.MinFaultTolerance)
 	require.Contains(t, strings.Join(status.Warnings, "\n"), voterWarning)
 	voters := status.Tablets[0].Members
 	requireFailure(t, c.newAdminCommand("node", "drain", voters[0]), "needs 7 members")
 
 	// Every stop that the check allows leaves enough recovered voters for the stopped ones to recover without a delay.
-	requireFailure(t, c.newAdminCommand(append([]string{"node", "safe-to-stop"}, voters[:4]...)...), "would be unavailable")
+	requireFailure(t, c.newAdminCommand(append([]string{"node", "safe-to-stop"}, voters[:4]...)...),
+		"would be unavailable")
 	c.runAdminCommand(append([]string{"node", "maintenance", "start"}, voters[:3]...)...)
 	c.killNodes(voters[:3]...)
 	c.verifyObjects(objects)
 	c.startNodes(voters[0])
-	c.waitForStatus("one voter recovers alone", func(status statusadmin.Status) bool { return status.MinFaultTolerance == 1 })
+	c.waitForStatus("one voter recovers alone", func(status statusadmin.Status) bool {
+		return status.MinFaultTolerance == 1
+	})
 	c.startNodes(voters[1:3]...)
 	c.runAdminCommand(append([]string{"node", "maintenance", "end", "--wait"}, voters[:3]...)...)
 
 	c.runAdminCommand("node", "drain", "--cancel", drained)
-	status = c.waitForStatus("the tablets have 8 voters", func(status statusadmin.Status) bool { return hasVoterCount(status, 8) })
+	status = c.waitForStatus("the tablets have 8 voters", func(status statusadmin.Status) bool {
+		return hasVoterCount(status, 8)
+	})
 	require.Empty(t, status.Warnings)
 	c.verifyObjects(objects)
 }
@@ -252,7 +262,8 @@ func checkAdditionalServersReplaceNoVoter(t *testing.T, changeSeeds func(c *role
 	for _, holder := range holders {
 		node := c.nodes[holder]
 		node.Name = "additional-" + holder
-		node.Directory, node.CredentialsFile = c.getPath(node.Name, ""), config.GetCredentialsPath(c.directory, node.Name)
+		node.Directory = c.getPath(node.Name, "")
+		node.CredentialsFile = config.GetCredentialsPath(c.directory, node.Name)
 		require.NoError(t, config.IssueCredentials(c.directory, []config.Server{node}))
 		c.nodes[node.Name], c.metadataNames, moved = node, append(c.metadataNames, node.Name), append(moved, node.Name)
 	}

@@ -69,7 +69,8 @@ func TestAdminCommands(t *testing.T) {
 	require.Equal(t, sumSizes(objects), cluster.getStatus().LogicalBytesByProfile["6+3"], "a dry run changes nothing")
 
 	require.Contains(t, cluster.runAdminCommand("convert", "--to", "12+3", "--cohort", "c0", "--wait"), "full rewrite")
-	require.Equal(t, waveadmin.ConversionFinished, decodeJSON[waveadmin.ConversionReport](t, cluster.runAdminCommand("convert", "status", "--json")).State)
+	require.Equal(t, waveadmin.ConversionFinished,
+		decodeJSON[waveadmin.ConversionReport](t, cluster.runAdminCommand("convert", "status", "--json")).State)
 	require.Zero(t, cluster.convertAndWait("12+3").LogicalBytes, "nothing has to change")
 
 	reencoded := cluster.runConversion("6+3", "--wait", "--reencode")
@@ -82,9 +83,11 @@ func TestAdminCommands(t *testing.T) {
 	require.Equal(t, sumSizes(objects[:len(objects)-1]), cluster.getStatus().LogicalBytes)
 
 	const gzipMagic = "\x1f\x8b"
-	require.True(t, strings.HasPrefix(cluster.runAdminCommand("node", "profile", "n05", "--duration", "100ms"), gzipMagic))
+	require.True(t, strings.HasPrefix(cluster.runAdminCommand("node", "profile", "n05", "--duration", "100ms"),
+		gzipMagic))
 	require.True(t, strings.HasPrefix(cluster.runAdminCommand("node", "profile", "n05", "--kind", "heap"), gzipMagic))
-	requireFailure(t, cluster.newAdminCommand("node", "profile", "n05", "--kind", "disk"), `profile kind "disk" is unknown`)
+	requireFailure(t, cluster.newAdminCommand("node", "profile", "n05", "--kind", "disk"),
+		`profile kind "disk" is unknown`)
 	requireFailure(t, cluster.newAdminCommand("node", "profile", "n99"), `no node is named "n99"`)
 
 	require.NoError(t, cluster.openProcessControl().KillNodes("n00", "n01", "n02"))
@@ -107,12 +110,14 @@ func TestDevUpResumesAfterDevDown(t *testing.T) {
 	requireSuccess(t, cluster.newDevCommand("down"))
 	requireFailure(t, cluster.newAdminCommand("status", "--timeout", "1s"), "restripe: ")
 	requireFailure(t, cluster.newDevCommand("up", "--detach", "--nodes", "18"), "created with node count 16")
-	requireFailure(t, cluster.newDevCommand("up", "--detach", "--parity-basis", "nested"), "created with parity basis separate")
+	requireFailure(t, cluster.newDevCommand("up", "--detach", "--parity-basis", "nested"),
+		"created with parity basis separate")
 
 	requireSuccess(t, cluster.newDevCommand("start-node", "n07"))
 	require.Equal(t, 1, cluster.countRunningNodes(), "start-node needs no quorum")
 
-	requireSuccess(t, cluster.newDevCommand("up", "--detach", "--conversion-cap", "100%", "--repair-cap", "30%", "--link-bandwidth", "1Gb/s"))
+	requireSuccess(t, cluster.newDevCommand("up", "--detach", "--conversion-cap", "100%", "--repair-cap", "30%",
+		"--link-bandwidth", "1Gb/s"))
 	require.Equal(t, 16, cluster.countRunningNodes())
 	cluster.verifyObjects(append(objects, cluster.putObjects("after/", mixedSizes)...))
 	require.Equal(t, 2*sumSizes(objects), cluster.getStatus().LogicalBytesByProfile["12+3"])
@@ -122,7 +127,8 @@ func TestDevUpResumesAfterDevDown(t *testing.T) {
 	defer client.Close()
 	settings, err := client.GetSettings(t.Context())
 	require.NoError(t, err)
-	// A setting without a flag keeps the cluster's value. A flag applies even if it equals the value in cluster.json, as --repair-cap does.
+	// A setting without a flag keeps the cluster's value. A flag applies even if it equals the value in cluster.json,
+	// as --repair-cap does.
 	original.Options.Settings.ConversionCap, original.Options.Settings.ScrubInterval = 1, 100*time.Hour
 	require.Equal(t, original.Options.Settings, settings)
 	server, err := config.LoadServer(original.Nodes[0].ConfigFile)

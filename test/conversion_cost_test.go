@@ -31,7 +31,9 @@ const (
 // newTraffic returns the bytes of costRowCount rows for costs in chunks of 1 MiB per row.
 func newTraffic(diskRead, diskWrite, network int64) volumemeta.Traffic {
 	const scale = costRowCount * mebibyte
-	return volumemeta.Traffic{DiskReadBytes: diskRead * scale, DiskWriteBytes: diskWrite * scale, NetworkBytes: network * scale}
+	return volumemeta.Traffic{
+		DiskReadBytes: diskRead * scale, DiskWriteBytes: diskWrite * scale, NetworkBytes: network * scale,
+	}
 }
 
 type expectedCost struct {
@@ -40,8 +42,12 @@ type expectedCost struct {
 }
 
 var expectedCosts = map[erasure.Basis][]expectedCost{
-	erasure.Nested:   {{"12+3", newTraffic(0, 0, 0), newTraffic(12, 15, 27)}, {"6+3", newTraffic(6, 3, 8), newTraffic(12, 18, 30)}},
-	erasure.Separate: {{"12+3", newTraffic(6, 3, 0), newTraffic(12, 15, 27)}, {"6+3", newTraffic(9, 6, 8), newTraffic(12, 18, 30)}},
+	erasure.Nested: {
+		{"12+3", newTraffic(0, 0, 0), newTraffic(12, 15, 27)}, {"6+3", newTraffic(6, 3, 8), newTraffic(12, 18, 30)},
+	},
+	erasure.Separate: {
+		{"12+3", newTraffic(6, 3, 0), newTraffic(12, 15, 27)}, {"6+3", newTraffic(9, 6, 8), newTraffic(12, 18, 30)},
+	},
 }
 
 func TestConversionCostIsWithinBound(t *testing.T) {
@@ -55,7 +61,8 @@ func TestConversionCostIsWithinBound(t *testing.T) {
 		require.GreaterOrEqual(t, len(originalShards), 12)
 		for _, expected := range expectedCosts[basis] {
 			checkConversionCost(t, cluster, expected)
-			require.Equal(t, originalShards, snapshotDataShards(t, nodes), "data shards after the conversion to %s", expected.profile)
+			require.Equal(t, originalShards, snapshotDataShards(t, nodes), "data shards after the conversion to %s",
+				expected.profile)
 		}
 		cluster.killDataNodes()
 		cluster.verifyObjects(objects)
@@ -131,15 +138,20 @@ type waveSamples struct {
 }
 
 // checkReport checks that the kernel counted at least the minimum, and at most the measured bytes plus control traffic.
-func (samples waveSamples) checkReport(t *testing.T, profile string, report waveadmin.ConversionReport, hasDeviceCounters bool) {
-	durationRatio := samples.waveEnd.time.Sub(samples.waveStart.time).Seconds() / samples.waveStart.time.Sub(samples.idleStart.time).Seconds()
+func (samples waveSamples) checkReport(
+	t *testing.T, profile string, report waveadmin.ConversionReport, hasDeviceCounters bool,
+) {
+	durationRatio := samples.waveEnd.time.Sub(samples.waveStart.time).Seconds() /
+		samples.waveStart.time.Sub(samples.idleStart.time).Seconds()
 	checkCounter := func(name string, minimum, measured int64) {
 		backgroundBytes := int64(2 * durationRatio * float64(samples.waveStart.getIncrease(samples.idleStart, name)))
-		assertInRange(t, profile+" kernel "+name, samples.waveEnd.getIncrease(samples.waveStart, name), minimum, measured+backgroundBytes+controlBytes)
+		assertInRange(t, profile+" kernel "+name, samples.waveEnd.getIncrease(samples.waveStart, name), minimum,
+			measured+backgroundBytes+controlBytes)
 	}
 	minimum, measured := report.Minimum, report.Measured
 	checkCounter(socketBytes, minimum.NetworkBytes, measured.NetworkBytes)
-	checkCounter(syscallWriteBytes, minimum.NetworkBytes+minimum.DiskWriteBytes, measured.NetworkBytes+measured.DiskWriteBytes)
+	checkCounter(syscallWriteBytes, minimum.NetworkBytes+minimum.DiskWriteBytes,
+		measured.NetworkBytes+measured.DiskWriteBytes)
 	if !hasDeviceCounters {
 		t.Logf("%s and %s are not checked: TMPDIR is on tmpfs", deviceReadBytes, deviceWriteBytes)
 		return
@@ -163,13 +175,17 @@ func startLongSplit(t *testing.T, repairDelay string) (*testCluster, []workload.
 func (cluster *testCluster) finishSplitWithinBound(objects []workload.Object) {
 	t := cluster.t
 	report := cluster.convertAndWait("6+3")
-	t.Logf("the split took %.0f s, and moved %.3f, read %.3f and wrote %.3f times the minimum; repair: %+v", report.DurationSeconds,
-		float64(report.Measured.NetworkBytes)/float64(report.Minimum.NetworkBytes), float64(report.Measured.DiskReadBytes)/float64(report.Minimum.DiskReadBytes),
+	t.Logf("the split took %.0f s, and moved %.3f, read %.3f and wrote %.3f times the minimum; repair: %+v",
+		report.DurationSeconds,
+		float64(report.Measured.NetworkBytes)/float64(report.Minimum.NetworkBytes),
+		float64(report.Measured.DiskReadBytes)/float64(report.Minimum.DiskReadBytes),
 		float64(report.Measured.DiskWriteBytes)/float64(report.Minimum.DiskWriteBytes), report.Repair)
 	require.Equal(t, sumSizes(objects)*8/12, report.Minimum.NetworkBytes)
-	// A killed node loses its latest counts, and a repair builds the lost targets, so the measured bytes can be below the minimum.
+	// A killed node loses its latest counts, and a repair builds the lost targets, so the measured bytes can be below
+	// the minimum.
 	checkBound := func(name string, measured, minimum int64) {
-		assertInRange(t, name, measured, minimum*9/10, int64(costBoundFactor*float64(minimum))+longSplitVolumeCount*volumeOverheadBytes)
+		assertInRange(t, name, measured, minimum*9/10,
+			int64(costBoundFactor*float64(minimum))+longSplitVolumeCount*volumeOverheadBytes)
 	}
 	checkBound("network_bytes", report.Measured.NetworkBytes, report.Minimum.NetworkBytes)
 	checkBound("disk_read_bytes", report.Measured.DiskReadBytes, report.Minimum.DiskReadBytes)
@@ -197,7 +213,8 @@ func TestSplitStaysWithinBoundThroughLeaderKillsAndPauses(t *testing.T) {
 		require.NoError(t, control.PauseNodes(paused))
 		time.Sleep(7 * time.Second)
 		require.NoError(t, control.ResumeNodes(paused))
-		require.Equal(t, waveadmin.ConversionRunning, cluster.getConversion().State, "the split has ended before fault %d", index)
+		require.Equal(t, waveadmin.ConversionRunning, cluster.getConversion().State,
+			"the split has ended before fault %d", index)
 		time.Sleep(2 * time.Second)
 	}
 	cluster.finishSplitWithinBound(objects)
@@ -206,7 +223,9 @@ func TestSplitStaysWithinBoundThroughLeaderKillsAndPauses(t *testing.T) {
 // The rack has 11% of the nodes.
 func TestSplitStaysWithinBoundThroughARackLoss(t *testing.T) {
 	cluster, objects := startLongSplit(t, "5s")
-	waitUntil(t, "half of the split's bytes have moved", func() bool { return cluster.getConversion().Measured.NetworkBytes > sumSizes(objects)/3 })
+	waitUntil(t, "half of the split's bytes have moved", func() bool {
+		return cluster.getConversion().Measured.NetworkBytes > sumSizes(objects)/3
+	})
 	nodes := cluster.readManifest().Nodes
 	lostRack := nodes[len(nodes)-1].Rack
 	lost := slices.DeleteFunc(nodes, func(node devcluster.Node) bool { return node.Rack != lostRack })
@@ -217,7 +236,8 @@ func TestSplitStaysWithinBoundThroughARackLoss(t *testing.T) {
 
 // The minimum counts the rows that were built before they were freed, so it shows whether their progress was recorded.
 func TestPauseRecordsTheProgressOfAFailedLeader(t *testing.T) {
-	cluster := startFaultCluster(t, "--profile", "12+3", "--chunk-size", "64KiB", "--tablets", "1", "--conversion-cap", "0.1%", "--repair-delay", "1h")
+	cluster := startFaultCluster(t, "--profile", "12+3", "--chunk-size", "64KiB", "--tablets", "1",
+		"--conversion-cap", "0.1%", "--repair-delay", "1h")
 	objects := cluster.putObjects("objects/", slices.Repeat([]int64{6 * mebibyte}, 40))
 	cluster.startSplit()
 	control, leader := cluster.openProcessControl(), cluster.getStatus().Tablets[1].Leader
@@ -234,9 +254,11 @@ func TestPauseRecordsTheProgressOfAFailedLeader(t *testing.T) {
 	cluster.verifyObjects(objects[:1])
 }
 
-// The leader fails before it has read the volumes' records again. Its successor finds freed rows, and running jobs that include them.
+// The leader fails before it has read the volumes' records again. Its successor finds freed rows, and running jobs that
+// include them.
 func TestSplitStaysWithinBoundThroughDeletesAndALeaderKill(t *testing.T) {
-	cluster := startFaultCluster(t, "--profile", "12+3", "--chunk-size", "64KiB", "--tablets", "1", "--conversion-cap", "0.1%",
+	cluster := startFaultCluster(t, "--profile", "12+3", "--chunk-size", "64KiB", "--tablets", "1",
+		"--conversion-cap", "0.1%",
 		"--repair-delay", "1h", "--garbage-delay", "1s")
 	var kept, deleted []workload.Object
 	for index, object := range cluster.putObjects("objects/", slices.Repeat([]int64{3 * mebibyte}, 120)) {
@@ -255,12 +277,15 @@ func TestSplitStaysWithinBoundThroughDeletesAndALeaderKill(t *testing.T) {
 	require.NoError(t, control.StartNodes(t.Context(), leader))
 	report := cluster.convertAndWait("6+3")
 	minReadBytes := (sumSizes(kept) + sumSizes(deleted)) / 2
-	assertInRange(t, "disk_read_bytes", report.Measured.DiskReadBytes, minReadBytes/2, int64(costBoundFactor*float64(minReadBytes)))
-	// The reported minimum includes the rows that were built and then freed, although no leader had recorded that progress.
+	assertInRange(t, "disk_read_bytes", report.Measured.DiskReadBytes, minReadBytes/2,
+		int64(costBoundFactor*float64(minReadBytes)))
+	// The reported minimum includes the rows that were built and then freed, although no leader had recorded that
+	// progress.
 	assertInRange(t, "the minimum of disk_read_bytes", report.Minimum.DiskReadBytes, sumSizes(kept)/2, minReadBytes)
 	// The killed leader is a builder too, which repeats its running batches and its unrecorded progress.
 	const repeatedBytes = 14 * mebibyte
-	require.LessOrEqual(t, float64(report.Measured.DiskReadBytes), costBoundFactor*float64(report.Minimum.DiskReadBytes)+repeatedBytes)
+	require.LessOrEqual(t, float64(report.Measured.DiskReadBytes),
+		costBoundFactor*float64(report.Minimum.DiskReadBytes)+repeatedBytes)
 	cluster.verifyObjects(kept)
 }
 
@@ -271,7 +296,10 @@ func TestDroppingParityOnSixRacksStaysWithinBound(t *testing.T) {
 	plan := cluster.runConversion("4+1", "--dry-run")
 	report := cluster.convertAndWait("4+1")
 	cluster.verifyObjects(objects)
-	t.Logf("%d volumes, %d bytes of forced moves; measured %+v, minimum %+v", plan.RemainingVolumeCount, plan.ForcedMoveBytes, report.Measured, report.Minimum)
-	maxBytes := int64(costBoundFactor*float64(report.Minimum.DiskWriteBytes)) + int64(plan.RemainingVolumeCount)*volumeOverheadBytes
-	knownbug.ExpectFailure(t, "K34", knownbug.CheckMaximum("disk_write_bytes", report.Measured.DiskWriteBytes, maxBytes))
+	t.Logf("%d volumes, %d bytes of forced moves; measured %+v, minimum %+v", plan.RemainingVolumeCount,
+		plan.ForcedMoveBytes, report.Measured, report.Minimum)
+	maxBytes := int64(costBoundFactor*float64(report.Minimum.DiskWriteBytes)) +
+		int64(plan.RemainingVolumeCount)*volumeOverheadBytes
+	knownbug.ExpectFailure(t, "K34",
+		knownbug.CheckMaximum("disk_write_bytes", report.Measured.DiskWriteBytes, maxBytes))
 }

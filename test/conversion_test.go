@@ -30,9 +30,12 @@ func TestHotKeyHistoryIsLinearizableDuringConversions(t *testing.T) {
 	const putCountPerProfile = 60
 	runForEachBasis(t, func(t *testing.T, basis erasure.Basis) {
 		// Small volumes and a short garbage delay make seals and frees race with the requests too.
-		cluster := startCluster(t, "--parity-basis", string(basis), "--gateways", "3", "--volume-size", "48MiB", "--garbage-delay", "1s")
+		cluster := startCluster(t, "--parity-basis", string(basis), "--gateways", "3", "--volume-size", "48MiB",
+			"--garbage-delay", "1s")
 		objects := cluster.putObjects("static/", slices.Repeat([]int64{13 * mebibyte}, 8))
-		traffic := cluster.client.StartTraffic(t.Context(), workload.TrafficOptions{Seed: 1, KeyCount: 8, StaticObjects: objects, HasVersionedKeys: true})
+		traffic := cluster.client.StartTraffic(t.Context(), workload.TrafficOptions{
+			Seed: 1, KeyCount: 8, StaticObjects: objects, HasVersionedKeys: true,
+		})
 		defer traffic.StopWorkers()
 
 		requestCountDuringWaves := 0
@@ -66,14 +69,17 @@ func TestBoundarySizesSurviveCyclesAndNodeLoss(t *testing.T) {
 	)
 	// Every chunk and row boundary is also a block boundary.
 	sizes := []int64{0, 1}
-	byteRanges := []workload.Range{{Offset: 0, Length: 1}, {Offset: 1, Length: 3 * rowSize}, {Offset: chunkSize + 1, Length: rowSize}}
+	byteRanges := []workload.Range{
+		{Offset: 0, Length: 1}, {Offset: 1, Length: 3 * rowSize}, {Offset: chunkSize + 1, Length: rowSize},
+	}
 	for boundary := int64(blockSize); boundary <= 2*rowSize+blockSize; boundary += blockSize {
 		sizes = append(sizes, boundary-1, boundary, boundary+1)
 		byteRanges = append(byteRanges, workload.Range{Offset: boundary - 1, Length: 2})
 	}
 	runForEachBasis(t, func(t *testing.T, basis erasure.Basis) {
 		// The long repair delay keeps the reads degraded.
-		cluster := startCluster(t, "--parity-basis", string(basis), "--chunk-size", strconv.Itoa(chunkSize), "--repair-delay", "1h")
+		cluster := startCluster(t, "--parity-basis", string(basis), "--chunk-size", strconv.Itoa(chunkSize),
+			"--repair-delay", "1h")
 		narrowObjects := cluster.putObjects("narrow/", sizes)
 		cluster.convertAndWait("12+3")
 		wideObjects := cluster.putObjects("wide/", sizes)
@@ -128,12 +134,17 @@ func TestThrottledSplitCanBePausedCancelledAndReversed(t *testing.T) {
 		require.Equal(t, paused.Measured, cluster.getConversion().Measured, "a paused wave moves no bytes")
 
 		cluster.runAdminCommand("convert", "resume")
-		waitUntil(t, "the split finishes", func() bool { return cluster.getConversion().State == waveadmin.ConversionFinished })
+		waitUntil(t, "the split finishes", func() bool {
+			return cluster.getConversion().State == waveadmin.ConversionFinished
+		})
 		finished := cluster.getConversion()
 		t.Logf("with a pause: measured %+v, minimum %+v", finished.Measured, finished.Minimum)
-		require.LessOrEqual(t, finished.Measured.NetworkBytes, finished.Minimum.NetworkBytes*105/100, "a pause moves no byte twice")
-		require.LessOrEqual(t, finished.Measured.DiskReadBytes, finished.Minimum.DiskReadBytes*105/100, "a pause reads no byte twice")
-		require.LessOrEqual(t, finished.Measured.DiskWriteBytes, finished.Minimum.DiskWriteBytes*105/100, "a pause writes no byte twice")
+		require.LessOrEqual(t, finished.Measured.NetworkBytes, finished.Minimum.NetworkBytes*105/100,
+			"a pause moves no byte twice")
+		require.LessOrEqual(t, finished.Measured.DiskReadBytes, finished.Minimum.DiskReadBytes*105/100,
+			"a pause reads no byte twice")
+		require.LessOrEqual(t, finished.Measured.DiskWriteBytes, finished.Minimum.DiskWriteBytes*105/100,
+			"a pause writes no byte twice")
 		require.Equal(t, sumSizes(objects), cluster.getStatus().LogicalBytesByProfile["6+3"])
 		cluster.killDataNodes()
 		cluster.verifyObjects(objects)
@@ -142,7 +153,8 @@ func TestThrottledSplitCanBePausedCancelledAndReversed(t *testing.T) {
 
 func TestTwelveNodesAcceptNarrowWritesAndMergeLater(t *testing.T) {
 	runForEachBasis(t, func(t *testing.T, basis erasure.Basis) {
-		cluster := startFaultCluster(t, "--parity-basis", string(basis), "--nodes", "15", "--racks", "5", "--profile", "12+3", "--repair-delay", "1h")
+		cluster := startFaultCluster(t, "--parity-basis", string(basis), "--nodes", "15", "--racks", "5",
+			"--profile", "12+3", "--repair-delay", "1h")
 		wideObjects := cluster.putObjects("wide/", mixedSizes)
 		killedNodes := cluster.killDataNodes()
 		// Every row uses all 12 data slots. A shorter row can be fully redundant as 12+3 on the remaining nodes.
@@ -150,7 +162,8 @@ func TestTwelveNodesAcceptNarrowWritesAndMergeLater(t *testing.T) {
 		objects := slices.Concat(wideObjects, narrowObjects)
 		cluster.verifyObjects(objects)
 		require.Equal(t, sumSizes(narrowObjects), cluster.getStatus().LogicalBytesByProfile["6+3"])
-		objects = append(objects, cluster.putObjects("short/", []int64{1, 4 * kibibyte, 20 * kibibyte, 28 * kibibyte, 12*mebibyte + 1})...)
+		objects = append(objects,
+			cluster.putObjects("short/", []int64{1, 4 * kibibyte, 20 * kibibyte, 28 * kibibyte, 12*mebibyte + 1})...)
 
 		cluster.restartNodes(killedNodes)
 		waitUntil(t, "the policy merges the narrow volumes", func() bool {
@@ -165,7 +178,8 @@ func TestTwelveNodesAcceptNarrowWritesAndMergeLater(t *testing.T) {
 }
 
 func TestMinimumIncludesRowsThatAreFreedAfterTheirBuild(t *testing.T) {
-	cluster := startFaultCluster(t, "--profile", "12+3", "--chunk-size", "64KiB", "--tablets", "1", "--conversion-cap", "0.1%")
+	cluster := startFaultCluster(t, "--profile", "12+3", "--chunk-size", "64KiB", "--tablets", "1",
+		"--conversion-cap", "0.1%")
 	objects := cluster.putObjects("objects/", slices.Repeat([]int64{6 * mebibyte}, 20))
 	cluster.startSplit()
 	cluster.runAdminCommand("convert", "pause")
@@ -174,13 +188,15 @@ func TestMinimumIncludesRowsThatAreFreedAfterTheirBuild(t *testing.T) {
 
 	finished := cluster.convertAndWait("6+3")
 	require.Equal(t, objects[0].Size, finished.LogicalBytes)
-	assertInRange(t, "network_bytes", finished.Measured.NetworkBytes, finished.Minimum.NetworkBytes, finished.Minimum.NetworkBytes*105/100)
+	assertInRange(t, "network_bytes", finished.Measured.NetworkBytes, finished.Minimum.NetworkBytes,
+		finished.Minimum.NetworkBytes*105/100)
 	cluster.verifyObjects(objects[:1])
 }
 
 func TestSplitThatDoesNotFitLeavesSpaceForClients(t *testing.T) {
 	runForEachBasis(t, func(t *testing.T, basis erasure.Basis) {
-		cluster := startCluster(t, "--parity-basis", string(basis), "--profile", "12+3", "--nodes", "15", "--racks", "5",
+		cluster := startCluster(t, "--parity-basis", string(basis), "--profile", "12+3", "--nodes", "15",
+			"--racks", "5",
 			"--node-capacity", "48MiB", "--volume-size", "12MiB", "--conversion-cap", "100%")
 		objects := cluster.putObjects("fits/", slices.Repeat([]int64{3 * mebibyte}, 20))
 		require.Empty(t, cluster.runConversion("6+3", "--dry-run").SpaceShortfalls)
@@ -229,11 +245,13 @@ func TestFullClusterCanBeMerged(t *testing.T) {
 func formatWindow(t *testing.T, startTime time.Time, zone string) string {
 	location, err := time.LoadLocation(zone)
 	require.NoError(t, err)
-	return fmt.Sprintf("%s-%s %s", startTime.In(location).Format("15:04"), startTime.Add(2*time.Hour).In(location).Format("15:04"), zone)
+	return fmt.Sprintf("%s-%s %s", startTime.In(location).Format("15:04"),
+		startTime.Add(2*time.Hour).In(location).Format("15:04"), zone)
 }
 
 func (cluster *testCluster) listWaves() []*waveadmin.ConversionReport {
-	return decodeJSON[waveadmin.ConversionHistory](cluster.t, cluster.runAdminCommand("convert", "history", "--json")).Waves
+	return decodeJSON[waveadmin.ConversionHistory](cluster.t,
+		cluster.runAdminCommand("convert", "history", "--json")).Waves
 }
 
 func TestConversionWindowAndHistory(t *testing.T) {
@@ -258,8 +276,11 @@ func TestConversionWindowAndHistory(t *testing.T) {
 	plan := decodeJSON[nodeadmin.DrainPlan](t, cluster.runAdminCommand("node", "drain", name, "--dry-run", "--json"))
 	require.True(t, plan.IsPossible && plan.StoredBytes > 0 && plan.DurationSeconds > 0, "%+v", plan)
 	require.GreaterOrEqual(t, plan.CopiedBytesByCohort["c0"], plan.StoredBytes)
-	requireFailure(t, cluster.newAdminCommand("node", "drain", "--rack", "r0,r1,r2,r3", "--dry-run"), "the drain is refused")
-	require.False(t, slices.ContainsFunc(cluster.getStatus().Nodes, func(node statusadmin.NodeStatus) bool { return node.IsDraining }))
+	requireFailure(t, cluster.newAdminCommand("node", "drain", "--rack", "r0,r1,r2,r3", "--dry-run"),
+		"the drain is refused")
+	require.False(t, slices.ContainsFunc(cluster.getStatus().Nodes, func(node statusadmin.NodeStatus) bool {
+		return node.IsDraining
+	}))
 	cluster.runAdminCommand("node", "drain", name, "--wait")
 	cluster.runAdminCommand("convert", "pause")
 	require.Equal(t, waveadmin.ConversionPaused, cluster.getConversion().State)
@@ -272,7 +293,8 @@ func TestConversionWindowAndHistory(t *testing.T) {
 	// A pause outlasts the opening of the window.
 	cluster.runConversion("4+3")
 	cluster.runAdminCommand("convert", "pause")
-	cluster.runAdminCommand("settings", "--conversion-window", formatWindow(t, time.Now().Add(-time.Hour), "Asia/Kolkata"))
+	cluster.runAdminCommand("settings",
+		"--conversion-window", formatWindow(t, time.Now().Add(-time.Hour), "Asia/Kolkata"))
 	require.Equal(t, waveadmin.ConversionPaused, cluster.getConversion().State)
 	split := cluster.convertAndWait("6+3")
 	require.Contains(t, cluster.runAdminCommand("settings", "--conversion-window", "always"), "always")
@@ -301,13 +323,16 @@ func TestConversionWindowAndHistory(t *testing.T) {
 // findFullestNode returns the name of the node with the most bytes in shards, gateways excepted.
 func (cluster *testCluster) findFullestNode() string {
 	nodes := decodeJSON[nodeadmin.NodeReport](cluster.t, cluster.runAdminCommand("node", "list", "--json")).Nodes
-	nodes = slices.DeleteFunc(nodes, func(node nodeadmin.NodeEntry) bool { return slices.Contains(node.Roles, "gateway") })
+	nodes = slices.DeleteFunc(nodes, func(node nodeadmin.NodeEntry) bool {
+		return slices.Contains(node.Roles, "gateway")
+	})
 	return slices.MaxFunc(nodes, func(a, b nodeadmin.NodeEntry) int { return int(a.StoredBytes - b.StoredBytes) }).Name
 }
 
 // The batches in flight need about 10 s at a cap of 250 KB/s, and over a minute at a tenth of that.
 func TestPauseUnderALowCapEndsWithinItsDefaultTimeout(t *testing.T) {
-	cluster := startCluster(t, "--profile", "12+3", "--chunk-size", "64KiB", "--tablets", "1", "--conversion-cap", "0.02%")
+	cluster := startCluster(t, "--profile", "12+3", "--chunk-size", "64KiB", "--tablets", "1",
+		"--conversion-cap", "0.02%")
 	objects := cluster.putObjects("objects/", slices.Repeat([]int64{6 * mebibyte}, 20))
 	cluster.startSplit()
 	cluster.runAdminCommand("settings", "--conversion-cap", "0.002%")
@@ -368,7 +393,8 @@ func TestMergeRepairsUnnoticedDamageFirst(t *testing.T) {
 		},
 	}
 	runForEachBasis(t, func(t *testing.T, basis erasure.Basis) {
-		cluster := startCluster(t, "--parity-basis", string(basis), "--tablets", "1", "--repair-delay", "1h", "--conversion-cap", "100%")
+		cluster := startCluster(t, "--parity-basis", string(basis), "--tablets", "1", "--repair-delay", "1h",
+			"--conversion-cap", "100%")
 		objects, paths := map[string][]workload.Object{}, map[string][]string{}
 		for name := range damages {
 			objects[name], paths[name] = cluster.putSealedObject(name + "/")
@@ -392,7 +418,8 @@ func TestMergeRepairsUnnoticedDamageFirst(t *testing.T) {
 
 func TestVerifiedMergeRepairsFourBadBlocksInOneRow(t *testing.T) {
 	runForEachBasis(t, func(t *testing.T, basis erasure.Basis) {
-		cluster := startCluster(t, "--parity-basis", string(basis), "--tablets", "1", "--repair-delay", "1h", "--nodes", "15", "--racks", "5")
+		cluster := startCluster(t, "--parity-basis", string(basis), "--tablets", "1", "--repair-delay", "1h",
+			"--nodes", "15", "--racks", "5")
 		objects, paths := cluster.putSealedObject("objects/")
 		// A scrub that precedes the wave does not count.
 		cluster.runAdminCommand("scrub", "--wait")
@@ -400,16 +427,20 @@ func TestVerifiedMergeRepairsFourBadBlocksInOneRow(t *testing.T) {
 			flipByte(t, path, shardstore.GetBlockOffset(7))
 		}
 		require.Zero(t, cluster.runConversion("12+3", "--dry-run").Scrub)
-		require.Equal(t, sumSizes(objects)*3/2, cluster.runConversion("12+3", "--dry-run", "--verify").Scrub.DiskReadBytes)
+		require.Equal(t, sumSizes(objects)*3/2,
+			cluster.runConversion("12+3", "--dry-run", "--verify").Scrub.DiskReadBytes)
 		// Every volume has a slot on each node, so none can be scrubbed or merged before the restart of the cluster.
 		cluster.killFullestNodes(1)
 		volumeCount := int64(cluster.runConversion("12+3", "--verify").RemainingVolumeCount)
 		requireSuccess(t, cluster.newDevCommand("down"))
 		requireSuccess(t, cluster.newUpCommand("--detach"))
-		waitUntil(t, "the merge finishes", func() bool { return cluster.getConversion().State == waveadmin.ConversionFinished })
+		waitUntil(t, "the merge finishes", func() bool {
+			return cluster.getConversion().State == waveadmin.ConversionFinished
+		})
 		report := cluster.getConversion()
 		require.GreaterOrEqual(t, report.Scrub.DiskReadBytes, sumSizes(objects))
-		require.LessOrEqual(t, report.Measured.DiskReadBytes, report.Minimum.DiskReadBytes*105/100+volumeCount*volumeOverheadBytes)
+		require.LessOrEqual(t, report.Measured.DiskReadBytes,
+			report.Minimum.DiskReadBytes*105/100+volumeCount*volumeOverheadBytes)
 		cluster.waitUntilHealthy()
 		cluster.killDataNodes()
 		cluster.verifyObjects(objects)

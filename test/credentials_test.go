@@ -29,10 +29,14 @@ func checkNodePorts(t *testing.T, running *testCluster) {
 	otherCertificate, err := tls.LoadX509KeyPair(otherPath, otherPath)
 	require.NoError(t, err)
 	for _, node := range running.readManifest().Nodes {
-		for expectedAlert, certificate := range map[string]*tls.Certificate{"certificate required": {}, "unknown certificate authority": &otherCertificate} {
+		for expectedAlert, certificate := range map[string]*tls.Certificate{
+			"certificate required": {}, "unknown certificate authority": &otherCertificate,
+		} {
 			connection, err := tls.Dial("tcp", node.Address, &tls.Config{
-				InsecureSkipVerify:   true,
-				GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return certificate, nil },
+				InsecureSkipVerify: true,
+				GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+					return certificate, nil
+				},
 			})
 			require.NoError(t, err)
 			_, err = connection.Read(make([]byte, 1))
@@ -46,7 +50,8 @@ func checkNodePorts(t *testing.T, running *testCluster) {
 func (cluster *testCluster) issueCredentials(roles ...config.Role) string {
 	holder := config.Server{Name: "holder", Roles: roles}
 	holder.CredentialsFile = filepath.Join(cluster.t.TempDir(), "holder.pem")
-	require.NoError(cluster.t, config.IssueCredentials(filepath.Join(cluster.directory, "credentials"), []config.Server{holder}))
+	require.NoError(cluster.t,
+		config.IssueCredentials(filepath.Join(cluster.directory, "credentials"), []config.Server{holder}))
 	return holder.CredentialsFile
 }
 
@@ -60,10 +65,13 @@ func checkRoles(t *testing.T, running *testCluster) {
 	for _, arguments := range [][]string{
 		{"key", "create", "--customer", "dave"}, {"key", "list"}, {"key", "revoke", manifest.AccessKey},
 		{"key", "grant", manifest.AccessKey, "--bucket", "*", "--rights", "none"},
-		{"settings", "--repair-delay", "1s"}, {"node", "declare-lost", settings.Seeds[0], "--risk-losing-writes"}, {"convert", "--to", "6+2", "--all"}, {"convert", "cancel"}, {"gc"}, {"scrub"},
-		{"metadata", "backup", filepath.Join(t.TempDir(), "backup")}, {"metadata", "release-quarantine", "--delete-newer-data"},
+		{"settings", "--repair-delay", "1s"}, {"node", "declare-lost", settings.Seeds[0], "--risk-losing-writes"},
+		{"convert", "--to", "6+2", "--all"}, {"convert", "cancel"}, {"gc"}, {"scrub"},
+		{"metadata", "backup", filepath.Join(t.TempDir(), "backup")},
+		{"metadata", "release-quarantine", "--delete-newer-data"},
 	} {
-		requireFailure(t, running.newAdminCommand(append(arguments, "--config", configPath)...), "needs credentials with one of the roles [operator")
+		requireFailure(t, running.newAdminCommand(append(arguments, "--config", configPath)...),
+			"needs credentials with one of the roles [operator")
 	}
 
 	for _, role := range []config.Role{config.RoleStorage, config.RoleMetadata, config.RoleGateway, config.RoleAdmin} {
@@ -73,15 +81,18 @@ func checkRoles(t *testing.T, running *testCluster) {
 		t.Cleanup(client.RPC.Close)
 		_, err = access.GetChanges.Call(t.Context(), client.Router, metadata.RootTablet, 0)
 		requireRoleCheck(t, role == config.RoleGateway, err)
-		_, err = tablet.Method[struct{}, struct{}]("test.Undeclared").Call(t.Context(), client.Router, metadata.RootTablet, struct{}{})
+		_, err = tablet.Method[struct{}, struct{}]("test.Undeclared").Call(t.Context(), client.Router,
+			metadata.RootTablet, struct{}{})
 		require.ErrorContains(t, err, "no role may call")
 		_, err = client.SyncMap(t.Context())
 		requireRoleCheck(t, role != config.RoleStorage, err)
-		_, err = rpc.Method[struct{}, struct{}]("tablet.messages").Call(t.Context(), client.RPC, topology.Peer{Address: settings.Seeds[0]}, struct{}{})
+		_, err = rpc.Method[struct{}, struct{}]("tablet.messages").Call(t.Context(), client.RPC,
+			topology.Peer{Address: settings.Seeds[0]}, struct{}{})
 		if role != config.RoleMetadata {
 			requireRoleCheck(t, false, err)
 		}
-		_, err = liveness.ProbeNode.Call(t.Context(), client.RPC, topology.Peer{Address: settings.Seeds[0]}, liveness.ProbeRequest{})
+		_, err = liveness.ProbeNode.Call(t.Context(), client.RPC, topology.Peer{Address: settings.Seeds[0]},
+			liveness.ProbeRequest{})
 		requireRoleCheck(t, true, err)
 	}
 
@@ -116,7 +127,8 @@ func TestStatusReportsExpiredCertificate(t *testing.T) {
 	require.NoError(t, os.WriteFile(filepath.Join(cluster.directory, "tls", "gateway.pem"), expiredPEM, 0o600))
 	cluster.restartNodes([]string{"n00"})
 	process.waitForMetrics("/metrics", "restripe_invalid_certificates 1\n")
-	require.Regexp(t, `Warning: +S3 clients will reject gateway n00: certificate \S+ expired at 2010`, cluster.runAdminCommand("status"))
+	require.Regexp(t, `Warning: +S3 clients will reject gateway n00: certificate \S+ expired at 2010`,
+		cluster.runAdminCommand("status"))
 	waitUntil(t, "the gateway has logged the expiry", func() bool {
 		log, err := os.ReadFile(cluster.getManifestNode("n00").LogFile)
 		return err == nil && regexp.MustCompile(`WARN.*expired at 2010`).Match(log)

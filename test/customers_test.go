@@ -219,7 +219,8 @@ func checkUsageMonitoring(t *testing.T, cluster *testCluster) {
 	process := startDashboardProcess(t, cluster.newAdminCommand)
 	for path, expected := range map[string][]string{
 		"/metrics": {
-			`restripe_customer_logical_bytes{customer="billed"} 401000`, `restripe_customer_quota_bytes{customer="limited"} 4.194304e+06`,
+			`restripe_customer_logical_bytes{customer="billed"} 401000`,
+			`restripe_customer_quota_bytes{customer="limited"} 4.194304e+06`,
 		},
 		"/metrics/buckets": {`restripe_bucket_part_bytes{bucket="billed-versions",customer="billed"} 30`},
 	} {

@@ -39,7 +39,8 @@ func TestMetricsCoverAlertRules(t *testing.T) {
 	cluster.verifyObjects(objects[:30])
 	cluster.killRack()
 	text := process.waitForMetrics("/metrics", "restripe_down_racks 1\n", `restripe_nodes{cohort="c0",state="down"} 3`,
-		"restripe_min_fault_tolerance 0\n", `restripe_wave_state{state="running"} 1`, "restripe_wave_network_bytes_per_second ")
+		"restripe_min_fault_tolerance 0\n", `restripe_wave_state{state="running"} 1`,
+		"restripe_wave_network_bytes_per_second ")
 	require.Contains(t, text, fmt.Sprintf("restripe_wave_cap_bytes_per_second %d\n", 15*62500))
 
 	_, targets := process.fetchPath("/api/targets")
@@ -71,7 +72,8 @@ func TestMetricsCoverAlertRules(t *testing.T) {
 		for _, name := range names {
 			// The time left is unknown while the wave makes no progress.
 			if name != "restripe_wave_remaining_seconds" {
-				assert.True(t, regexp.MustCompile(`(?m)^`+name+`(_bucket)?[ {]`).MatchString(text), "%s names the missing metric %s", path, name)
+				assert.True(t, regexp.MustCompile(`(?m)^`+name+`(_bucket)?[ {]`).MatchString(text),
+					"%s names the missing metric %s", path, name)
 			}
 		}
 	}
@@ -80,7 +82,8 @@ func TestMetricsCoverAlertRules(t *testing.T) {
 	requireFailure(t, cluster.newAdminCommand("dashboard", "--listen", "0.0.0.0:0"), "needs --certificate")
 	tokenPath := filepath.Join(t.TempDir(), "token")
 	require.NoError(t, os.WriteFile(tokenPath, []byte("admin\n"), 0o600))
-	requireFailure(t, cluster.newAdminCommand("dashboard", "--listen", "127.0.0.1:0", "--token-file", tokenPath), "at least 26")
+	requireFailure(t, cluster.newAdminCommand("dashboard", "--listen", "127.0.0.1:0", "--token-file", tokenPath),
+		"at least 26")
 }
 
 func TestDashboardShowsWaveWithDeadRack(t *testing.T) {
@@ -99,7 +102,8 @@ func TestDashboardShowsWaveWithDeadRack(t *testing.T) {
 	require.Equal(t, process.baseURL+"/", evaluateScript[string](tab, "location.href"))
 
 	cluster.killRack()
-	waitForTextUnderReads(`(?s)degraded.*0 nodes.*3 of 18\s+1 of 6 racks down.*Repair backlog\s+[1-9].*r5\s+rack down.*n17\s+r5\s+c0\s+down: no answer`)
+	waitForTextUnderReads(
+		`(?s)degraded.*0 nodes.*3 of 18\s+1 of 6 racks down.*Repair backlog\s+[1-9].*r5\s+rack down.*n17\s+r5\s+c0\s+down: no answer`)
 	tab.checkLayouts("wave")
 
 	requireSuccess(t, cluster.newDevCommand("down"))
@@ -115,16 +119,21 @@ func TestDashboardShowsEarlierWavesAndTheWindow(t *testing.T) {
 	chromiumPath := findChromium(t)
 	acquireClusterSlot(t)
 	source, startedAt := dashboardtest.NewSource(40, 5), time.Date(2027, 1, 9, 22, 0, 0, 0, time.UTC)
-	for index, state := range []string{waveadmin.ConversionWaiting, waveadmin.ConversionFinished, waveadmin.ConversionSuperseded} {
+	for index, state := range []string{
+		waveadmin.ConversionWaiting, waveadmin.ConversionFinished, waveadmin.ConversionSuperseded,
+	} {
 		source.Waves = append(source.Waves, &waveadmin.ConversionReport{
 			WaveID: uint64(3 - index), State: state, StartedAt: startedAt.AddDate(0, -index, 0), DurationSeconds: 7200,
-			Targets: map[string]erasure.Profile{"old": {DataCount: 12, ParityCount: 4}}, Blocked: []reporting.BlockedVolume{},
+			Targets: map[string]erasure.Profile{"old": {DataCount: 12, ParityCount: 4}},
+			Blocked: []reporting.BlockedVolume{},
 		})
 	}
 	latest := source.Waves[0]
-	latest.Window, latest.ResumesAt = timewindow.Window{StartMinute: 22 * 60, EndMinute: 6 * 60}, startedAt.AddDate(0, 0, 1)
+	latest.Window = timewindow.Window{StartMinute: 22 * 60, EndMinute: 6 * 60}
+	latest.ResumesAt = startedAt.AddDate(0, 0, 1)
 	source.Status.Conversion = latest
-	source.Status.Outages, source.Status.Problems = []string{"writes are refused"}, []string{"rack rack0 is down", "9 volumes await repair"}
+	source.Status.Outages = []string{"writes are refused"}
+	source.Status.Problems = []string{"rack rack0 is down", "9 volumes await repair"}
 	source.Status.RackLoss = &statusadmin.RackLossStatus{WorstRack: "rack2", LogicalBytesWithoutParity: 1 << 50}
 	monitor := dashboard.NewMonitor(source, time.Second)
 	go monitor.PollUntilDone(t.Context())
@@ -162,9 +171,11 @@ func TestDashboardShowsLargeClusterAndKeepsNamesAsText(t *testing.T) {
 	tab.runActions(chromedp.SendKeys("#token", token+"\r"))
 	tab.waitForText(`1 of 34 racks down`)
 	require.Equal(t, 4000, tab.countElements(".rack .node"))
-	require.Equal(t, 5, strings.Count(tab.getText(), markup), "expected a problem, a cohort, a rack, and a node with its rack")
+	require.Equal(t, 5, strings.Count(tab.getText(), markup),
+		"expected a problem, a cohort, a rack, and a node with its rack")
 	require.Zero(t, tab.countElements("img"))
-	require.Equal(t, "TypeError", evaluateScript[string](tab, `try { document.body.innerHTML = "" } catch (error) { error.name }`))
+	require.Equal(t, "TypeError",
+		evaluateScript[string](tab, `try { document.body.innerHTML = "" } catch (error) { error.name }`))
 	tab.checkLayouts("large")
 
 	tab.runActions(chromedp.SendKeys("#filter", "NODE3999"))
@@ -222,13 +233,17 @@ func TestDashboardMarksUnknownStateAndIncompleteTotals(t *testing.T) {
 		"restripe_cluster_outage 0\n", "restripe_missing_tablets 1\n", "restripe_stale_seconds 90\n")
 }
 
-// runOutageScenarios requires that status and the metrics agree in each state, and passes the expected text of the page to checkPage.
+// runOutageScenarios requires that status and the metrics agree in each state, and passes the expected text of the page
+// to checkPage.
 func runOutageScenarios(c *roleCluster, process dashboardProcess, checkPage func(pattern string)) {
 	requireState := func(downCount, tolerance int, outage, pattern string, metrics ...string) statusadmin.Status {
-		status := c.waitForStatus(fmt.Sprintf("%d nodes are down with tolerance %d", downCount, tolerance), func(status statusadmin.Status) bool {
-			downNodes := slices.DeleteFunc(slices.Clone(status.Nodes), func(node statusadmin.NodeStatus) bool { return node.State == "up" })
-			return len(downNodes) == downCount && status.MinFaultTolerance == tolerance
-		})
+		status := c.waitForStatus(fmt.Sprintf("%d nodes are down with tolerance %d", downCount, tolerance),
+			func(status statusadmin.Status) bool {
+				downNodes := slices.DeleteFunc(slices.Clone(status.Nodes), func(node statusadmin.NodeStatus) bool {
+					return node.State == "up"
+				})
+				return len(downNodes) == downCount && status.MinFaultTolerance == tolerance
+			})
 		require.Contains(c.t, strings.Join(status.Outages, "\n"), outage)
 		process.waitForMetrics("/metrics", append(metrics, fmt.Sprintf("restripe_min_fault_tolerance %d\n", tolerance),
 			fmt.Sprintf("restripe_cluster_outage %d\n", min(1, len(status.Outages))),
@@ -254,7 +269,8 @@ func runOutageScenarios(c *roleCluster, process dashboardProcess, checkPage func
 	c.runAdminCommand(append([]string{"node", "maintenance", "end", "--wait"}, c.storageNames[:3]...)...)
 
 	c.killNodes(c.waitForReplacement(1)[:6]...)
-	requireState(6, -1, "the keys of tablet 1 are unavailable", "outage.*Data unreadable", "restripe_degraded_tablets 1\n", `state="down"} 6`)
+	requireState(6, -1, "the keys of tablet 1 are unavailable", "outage.*Data unreadable",
+		"restripe_degraded_tablets 1\n", `state="down"} 6`)
 }
 
 func TestMetricsAgreeWithStatusInOutages(t *testing.T) {

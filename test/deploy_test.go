@@ -25,7 +25,8 @@ import (
 // TestDeployment follows "Deploy on separate hosts" in docs/guide/install.md, with loopback addresses as the hosts.
 func TestDeployment(t *testing.T) {
 	reservation := newCluster(t)
-	hostsPath, outputDirectory := filepath.Join(reservation.directory, "hosts.txt"), filepath.Join(reservation.directory, "deployment")
+	hostsPath := filepath.Join(reservation.directory, "hosts.txt")
+	outputDirectory := filepath.Join(reservation.directory, "deployment")
 	environment := []string{"RESTRIPE_CONFIG=" + filepath.Join(outputDirectory, "admin.yaml")}
 	var hostList string
 	addHosts := func(firstIndex, endIndex int) {
@@ -55,7 +56,9 @@ func TestDeployment(t *testing.T) {
 	_, err := fmt.Sscanf(output, "RESTRIPE_ACCESS_KEY=%s\nRESTRIPE_SECRET_KEY=%s\n", &accessKey, &secretKey)
 	require.NoError(t, err)
 	waitForNodes(9)
-	reservation.client = newBucketClient(t, []string{fmt.Sprintf("http://127.0.0.1:%d", reservation.basePort+1)}, accessKey, secretKey)
+	reservation.client = newBucketClient(t, []string{
+		fmt.Sprintf("http://127.0.0.1:%d", reservation.basePort+1),
+	}, accessKey, secretKey)
 	objects := reservation.putObjects("objects/", mixedSizes)
 
 	gatewayDirectory := filepath.Join(outputDirectory, "hosts", "127.0.0.1", "data")
@@ -65,19 +68,24 @@ func TestDeployment(t *testing.T) {
 	waitForNodes(10)
 	reservation.verifyObjects(objects)
 
-	requireFailure(t, newCommand(t, environment, executable, "settings", "--chunk-size", "64KiB"), "--chunk-size cannot change from 1MiB")
+	requireFailure(t, newCommand(t, environment, executable, "settings", "--chunk-size", "64KiB"),
+		"--chunk-size cannot change from 1MiB")
 	requireSuccess(t, newCommand(t, environment, executable, "settings", "--tablets", "4", "--conversion-cap", "25%"))
 	requireFailure(t, newCommand(t, environment, executable, "settings", "--tablets", "3"), "cannot fall from 4 to 3")
 	requireSuccess(t, newCommand(t, environment, executable, "settings", "--repair-delay", "1h"))
-	settings := decodeJSON[map[string]string](t, requireSuccess(t, newCommand(t, environment, executable, "settings", "--json")))
-	require.Subset(t, settings, map[string]string{"tablets": "4", "conversion-cap": "25%", "repair-delay": "1h0m0s", "repair-cap": "30%"})
+	settings := decodeJSON[map[string]string](t,
+		requireSuccess(t, newCommand(t, environment, executable, "settings", "--json")))
+	require.Subset(t, settings, map[string]string{
+		"tablets": "4", "conversion-cap": "25%", "repair-delay": "1h0m0s", "repair-cap": "30%",
+	})
 	waitForNodes(10)
 
 	addHosts(10, 15)
 	waitForNodes(15)
 	waitUntil(t, "the 60 replicas are spread evenly over 15 servers", func() bool {
 		replicaCounts, total := map[string]int{}, 0
-		for _, tablet := range decodeJSON[statusadmin.Status](t, requireSuccess(t, newCommand(t, environment, executable, "status", "--json"))).Tablets {
+		for _, tablet := range decodeJSON[statusadmin.Status](t,
+			requireSuccess(t, newCommand(t, environment, executable, "status", "--json"))).Tablets {
 			for _, member := range tablet.Members {
 				replicaCounts[member]++
 				total++
@@ -89,7 +97,8 @@ func TestDeployment(t *testing.T) {
 	reservation.verifyObjects(objects)
 }
 
-// checkForwardedAddress sends a request that has passed the trusted proxy 192.0.2.1, and whose client forged an address.
+// checkForwardedAddress sends a request that has passed the trusted proxy 192.0.2.1, and whose client forged an
+// address.
 func checkForwardedAddress(t *testing.T, url, gatewayDirectory string) {
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, url, nil)
 	require.NoError(t, err)
@@ -125,17 +134,24 @@ func startServer(t *testing.T, configPath string) {
 
 func TestSecondInitRefusesNodesOfTheFirst(t *testing.T) {
 	reservation := newCluster(t)
-	hostsPath, outputDirectory := filepath.Join(reservation.directory, "hosts.txt"), filepath.Join(reservation.directory, "deployment")
-	seedDirectory, logPath := filepath.Join(reservation.directory, "seed"), filepath.Join(reservation.directory, "servers.log")
-	require.NoError(t, os.WriteFile(hostsPath, []byte("127.0.0.1 roles=metadata disks="+seedDirectory+"\n127.0.0.2 roles=storage disks=data\n"), 0o600))
-	requireSuccess(t, newCommand(t, nil, executable, "deploy", "--dir", outputDirectory, hostsPath, "--port", strconv.Itoa(reservation.basePort)))
+	hostsPath := filepath.Join(reservation.directory, "hosts.txt")
+	outputDirectory := filepath.Join(reservation.directory, "deployment")
+	seedDirectory := filepath.Join(reservation.directory, "seed")
+	logPath := filepath.Join(reservation.directory, "servers.log")
+	require.NoError(t, os.WriteFile(hostsPath,
+		[]byte("127.0.0.1 roles=metadata disks="+seedDirectory+"\n127.0.0.2 roles=storage disks=data\n"), 0o600))
+	requireSuccess(t, newCommand(t, nil, executable, "deploy", "--dir", outputDirectory, hostsPath,
+		"--port", strconv.Itoa(reservation.basePort)))
 	environment := []string{"RESTRIPE_CONFIG=" + filepath.Join(outputDirectory, "admin.yaml")}
 
-	for _, expectedMessage := range []string{"registered with the cluster", "holds shards from before the latest init"} {
+	for _, expectedMessage := range []string{
+		"registered with the cluster", "holds shards from before the latest init",
+	} {
 		log, err := os.Create(logPath)
 		require.NoError(t, err)
 		newServer := func(hostName string) *exec.Cmd {
-			return newCommand(t, nil, executable, "server", "--config", filepath.Join(outputDirectory, "hosts", hostName, hostName+"-0.yaml"))
+			return newCommand(t, nil, executable, "server",
+				"--config", filepath.Join(outputDirectory, "hosts", hostName, hostName+"-0.yaml"))
 		}
 		seed, storageNode := newServer("127.0.0.1"), newServer("127.0.0.2")
 		require.NoError(t, seed.Start())
@@ -169,7 +185,8 @@ func TestDeployedNodesUseTheirMetadataDisksAndCohorts(t *testing.T) {
 		hostList += "\n"
 	}
 	require.NoError(t, os.WriteFile(hostsPath, []byte(hostList), 0o600))
-	requireSuccess(t, newCommand(t, nil, executable, "deploy", "--dir", outputDirectory, hostsPath, "--metadata-hosts", "3",
+	requireSuccess(t, newCommand(t, nil, executable, "deploy", "--dir", outputDirectory, hostsPath,
+		"--metadata-hosts", "3",
 		"--gateways", strconv.Itoa(hostCount), "--port", strconv.Itoa(reservation.basePort+1),
 		"--s3-port", strconv.Itoa(reservation.basePort)))
 	listPaths := func(pattern string) []string {

@@ -56,7 +56,8 @@ func (c *roleCluster) listShardFiles(name string) []string {
 
 // putObjectsOnGateway gives a gateway the storage role, and writes objects that have shards on it.
 func (c *roleCluster) putObjectsOnGateway() (name string, objects []workload.Object) {
-	name, objects = c.gatewayNames[1], workload.NewObjects("large/", []int64{12 * mebibyte, 12 * mebibyte, 12 * mebibyte})
+	name = c.gatewayNames[1]
+	objects = workload.NewObjects("large/", []int64{12 * mebibyte, 12 * mebibyte, 12 * mebibyte})
 	c.restartWithRoles(name, config.RoleGateway, config.RoleStorage)
 	c.retryWhileUnavailable(func() error { return c.client.PutObjects(c.t.Context(), objects) })
 	require.NotEmpty(c.t, c.listShardFiles(name))
@@ -110,7 +111,9 @@ func TestNodeWithOnlyShardsOfThisClusterRejoinsUnderItsName(t *testing.T) {
 func TestShardsOfAnEarlierClusterAreNeverAdmitted(t *testing.T) {
 	c := startRoleCluster(t, 1, "1h")
 	lateName, _ := c.putObjectsOnGateway()
-	holders := slices.DeleteFunc(slices.Clone(c.storageNames), func(name string) bool { return len(c.listShardFiles(name)) == 0 })
+	holders := slices.DeleteFunc(slices.Clone(c.storageNames), func(name string) bool {
+		return len(c.listShardFiles(name)) == 0
+	})
 	wholeName, shardsOnlyName, seed := holders[0], holders[1], c.metadataNames[0]
 	c.killAllNodes()
 	expectedFiles := map[string][]string{}
@@ -219,11 +222,14 @@ func TestCopiedDirectoryReplacesOnlyAStoppedNode(t *testing.T) {
 		require.NoError(t, config.WriteFile(c.getPath(copyName, ".yaml"), copied))
 		waitForAddress := func(address string) {
 			c.waitForStatus("a healthy cluster has a node at "+address, func(status statusadmin.Status) bool {
-				return status.IsHealthy && slices.ContainsFunc(status.Nodes, func(node statusadmin.NodeStatus) bool { return node.Address == address })
+				return status.IsHealthy && slices.ContainsFunc(status.Nodes, func(node statusadmin.NodeStatus) bool {
+					return node.Address == address
+				})
 			})
 		}
 
-		_, stderr, err := captureOutput(newCommand(t, nil, executable, "server", "--config", c.getPath(copyName, ".yaml")))
+		_, stderr, err := captureOutput(newCommand(t, nil, executable, "server",
+			"--config", c.getPath(copyName, ".yaml")))
 		var exit *exec.ExitError
 		require.ErrorAs(t, err, &exit)
 		require.Equal(t, 3, exit.ExitCode(), stderr)

@@ -16,7 +16,8 @@ import (
 func TestMergeAndSplitUnderTrafficSurviveRackLoss(t *testing.T) {
 	includeInShortTier(t)
 	// The 18 nodes are in 6 racks. The gateways are in r0, r1 and r2.
-	cluster := startFaultCluster(t, "--profile", "6+3", "--chunk-size", "256KiB", "--tablets", "1", "--repair-delay", "5s")
+	cluster := startFaultCluster(t, "--profile", "6+3", "--chunk-size", "256KiB", "--tablets", "1",
+		"--repair-delay", "5s")
 	objects := cluster.putObjects("static/", slices.Repeat([]int64{6 * mebibyte}, 32))
 	traffic := cluster.client.StartTraffic(t.Context(), workload.TrafficOptions{
 		Seed: 1, WorkerCount: 4, MaxObjectSize: mebibyte, RequestInterval: 100 * time.Millisecond,
@@ -26,7 +27,9 @@ func TestMergeAndSplitUnderTrafficSurviveRackLoss(t *testing.T) {
 	waitForTraffic := func() {
 		const addedPutCount = 10
 		expectedPutCount := traffic.GetReport().PutCount + addedPutCount
-		waitUntil(t, "the traffic has written objects", func() bool { return traffic.GetReport().PutCount >= expectedPutCount })
+		waitUntil(t, "the traffic has written objects", func() bool {
+			return traffic.GetReport().PutCount >= expectedPutCount
+		})
 	}
 	runWave := func(profile string, duringWave func()) waveadmin.ConversionReport {
 		volumeCount := cluster.runConversion(profile, "--dry-run").RemainingVolumeCount

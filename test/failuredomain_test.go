@@ -28,7 +28,8 @@ func (cluster *testCluster) requireRackTolerantRows(objects []workload.Object) (
 					if isInStripe && !chunk.IsRetiring && !slices.Contains(rackNodes[chunk.Rack], chunk.Node) {
 						rackNodes[chunk.Rack] = append(rackNodes[chunk.Rack], chunk.Node)
 					}
-					require.LessOrEqual(cluster.t, len(rackNodes[chunk.Rack]), profile.ParityCount, "a %s stripe of %s has the nodes %v", profile, object.Key, rackNodes)
+					require.LessOrEqual(cluster.t, len(rackNodes[chunk.Rack]), profile.ParityCount,
+						"a %s stripe of %s has the nodes %v", profile, object.Key, rackNodes)
 				}
 			}
 		}
@@ -49,13 +50,16 @@ func TestWritesAndMovesDuringMaintenanceSurviveRackLoss(t *testing.T) {
 	require.Equal(t, []string{"12+3", "6+3"}, cluster.requireRackTolerantRows(objects))
 
 	cluster.runAdminCommand("node", "maintenance", "end", "n14")
-	waitUntil(t, "all rows are 12+3", func() bool { return slices.Equal([]string{"12+3"}, cluster.requireRackTolerantRows(objects)) })
+	waitUntil(t, "all rows are 12+3", func() bool {
+		return slices.Equal([]string{"12+3"}, cluster.requireRackTolerantRows(objects))
+	})
 	cluster.verifyObjects(objects)
 }
 
 func TestWritesDuringRackOutageSurviveLossOfAnotherRack(t *testing.T) {
 	runForEachBasis(t, func(t *testing.T, basis erasure.Basis) {
-		cluster := startCluster(t, "--nodes", "14", "--racks", "3", "--cohorts", "1", "--gateways", "1", "--tablets", "1", "--parity-basis", string(basis))
+		cluster := startCluster(t, "--nodes", "14", "--racks", "3", "--cohorts", "1", "--gateways", "1",
+			"--tablets", "1", "--parity-basis", string(basis))
 		stopped := cluster.killRackNodes("r2")
 		objects := cluster.putObjects("during", rowFillingSizes)
 		require.Equal(t, []string{"3+3"}, cluster.requireRackTolerantRows(objects))
@@ -67,7 +71,9 @@ func TestWritesDuringRackOutageSurviveLossOfAnotherRack(t *testing.T) {
 
 		cluster.restartNodes(stopped)
 		cluster.runAdminCommand("convert", "resume")
-		waitUntil(t, "all rows are 6+3", func() bool { return slices.Equal([]string{"6+3"}, cluster.requireRackTolerantRows(objects)) })
+		waitUntil(t, "all rows are 6+3", func() bool {
+			return slices.Equal([]string{"6+3"}, cluster.requireRackTolerantRows(objects))
+		})
 		cluster.killRackNodes("r2")
 		cluster.verifyObjects(objects)
 	})

@@ -32,7 +32,8 @@ func TestFaultsDuringConversionsLoseNoData(t *testing.T) {
 		kinds := append(slices.Clone(nodeFaultKinds), mixedFault, partitionFault, linkFault)
 		run.random.Shuffle(len(kinds), func(left, right int) { kinds[left], kinds[right] = kinds[right], kinds[left] })
 		var profile string
-		for index, deadline := 0, time.Now().Add(*faultDuration); index < len(kinds) || time.Now().Before(deadline); index++ {
+		for index, deadline := 0, time.Now().Add(*faultDuration); index < len(kinds) ||
+			time.Now().Before(deadline); index++ {
 			profile = run.profiles[index%len(run.profiles)].String()
 			switch kind := kinds[index%len(kinds)]; kind {
 			case partitionFault:
@@ -106,7 +107,8 @@ func TestKillingAllNodesDuringConversionsLosesNoData(t *testing.T) {
 func TestHealthyClusterHasRepairedOldDisks(t *testing.T) {
 	runForEachBasis(t, func(t *testing.T, basis erasure.Basis) {
 		// Every volume has a slot on each of the 15 nodes.
-		cluster := startFaultCluster(t, "--parity-basis", string(basis), "--nodes", "15", "--racks", "5", "--profile", "12+3", "--repair-delay", "1h")
+		cluster := startFaultCluster(t, "--parity-basis", string(basis), "--nodes", "15", "--racks", "5",
+			"--profile", "12+3", "--repair-delay", "1h")
 		run := &faultRun{testCluster: cluster, control: cluster.openProcessControl()}
 		nodes, backupDirectory := cluster.readManifest().Nodes, t.TempDir()
 		oldDiskNodes, otherNodes := nodes[3:6], nodes[6:9]
@@ -128,7 +130,8 @@ const minTransfersPerRound = 5
 
 func TestFaultsDuringTransfersLoseNoData(t *testing.T) {
 	cluster := startFaultCluster(t, "--range-split-objects", "100", "--tablets", "4",
-		"--chunk-size", "256KiB", "--volume-size", "24MiB", "--garbage-delay", "1s", "--pack-delay", faultPackDelay.String(),
+		"--chunk-size", "256KiB", "--volume-size", "24MiB", "--garbage-delay", "1s",
+		"--pack-delay", faultPackDelay.String(),
 		"--repair-delay", faultRepairDelay.String(), "--conversion-cap", "0.5%")
 	sizes := append(slices.Repeat([]int64{7*mebibyte + 1, 300 * kibibyte}, 6), slices.Repeat([]int64{5000}, 150)...)
 	run := newFaultRun(cluster, erasure.Nested, sizes)
@@ -175,8 +178,10 @@ func (cluster *testCluster) killLeaders() {
 }
 
 func TestWaveStateAndDeletesSurviveFailover(t *testing.T) {
-	// The cap is 1.25 MB/s per node, so the split takes over 7 s and is still running at the pause and the cancellation.
-	cluster := startFaultCluster(t, "--profile", "12+3", "--chunk-size", "64KiB", "--tablets", "1", "--conversion-cap", "0.1%", "--repair-delay", "1h")
+	// The cap is 1.25 MB/s per node, so the split takes over 7 s and is still running at the pause and the
+	// cancellation.
+	cluster := startFaultCluster(t, "--profile", "12+3", "--chunk-size", "64KiB", "--tablets", "1",
+		"--conversion-cap", "0.1%", "--repair-delay", "1h")
 	objects := cluster.putObjects("objects/", slices.Repeat([]int64{6 * mebibyte}, 40))
 	deletedObjects, keptObjects := objects[:38], objects[38:]
 	sumShardBytes := func() int64 { return sumAllocatedBytes(listShardFiles(t, cluster.readManifest().Nodes...)) }
@@ -204,9 +209,11 @@ func TestWaveStateAndDeletesSurviveFailover(t *testing.T) {
 	cluster.convertAndWait("6+3")
 	cluster.runAdminCommand("gc", "--wait", "--no-pack")
 	require.Zero(t, cluster.getStatus().LogicalBytesOffPolicy)
-	assertInRange(t, "bytes in shard directories", sumShardBytes(), sumSizes(keptObjects)*3/2, sumSizes(keptObjects)*8/5)
+	assertInRange(t, "bytes in shard directories", sumShardBytes(), sumSizes(keptObjects)*3/2,
+		sumSizes(keptObjects)*8/5)
 	for index := range deletedObjects {
-		require.ErrorContains(t, cluster.client.VerifyObjects(t.Context(), deletedObjects[index:index+1]), "the response has version 0")
+		require.ErrorContains(t, cluster.client.VerifyObjects(t.Context(), deletedObjects[index:index+1]),
+			"the response has version 0")
 	}
 	cluster.killDataNodes()
 	cluster.verifyObjects(keptObjects)
@@ -233,7 +240,8 @@ func (cluster *testCluster) collectRepairTraffic(skippedName string) (traffics [
 	defer client.Close()
 	for _, node := range manifest.Nodes {
 		if node.Name != skippedName {
-			reply, err := liveness.ProbeNode.Call(cluster.t.Context(), client, topology.Peer{Address: node.Address}, liveness.ProbeRequest{})
+			reply, err := liveness.ProbeNode.Call(cluster.t.Context(), client, topology.Peer{Address: node.Address},
+				liveness.ProbeRequest{})
 			require.NoError(cluster.t, err)
 			traffics = append(traffics, reply.Traffic.Repair)
 		}
@@ -242,8 +250,10 @@ func (cluster *testCluster) collectRepairTraffic(skippedName string) (traffics [
 }
 
 func TestRepairOfSmallObjectsStreamsRangesFromManyNodes(t *testing.T) {
-	// Every volume has a slot on each of the 15 nodes, and every object is one block in each slot, as in the first release.
-	cluster := startFaultCluster(t, "--nodes", "15", "--racks", "5", "--profile", "12+3", "--tablets", "1", "--repair-delay", "1h", "--staging-chunk-size", "4KiB")
+	// Every volume has a slot on each of the 15 nodes, and every object is one block in each slot, as in the first
+	// release.
+	cluster := startFaultCluster(t, "--nodes", "15", "--racks", "5", "--profile", "12+3", "--tablets", "1",
+		"--repair-delay", "1h", "--staging-chunk-size", "4KiB")
 	objects := cluster.putObjects("objects/", slices.Repeat([]int64{48 * kibibyte}, 600))
 	node := cluster.readManifest().Nodes[7]
 	require.NoError(t, cluster.openProcessControl().KillNodes(node.Name))
@@ -282,7 +292,8 @@ func TestTooFewNodesGiveServiceUnavailable(t *testing.T) {
 				return cluster.client.PutObjects(t.Context(), workload.NewObjects("refused/", []int64{3 * mebibyte}))
 			})
 			waitUntil(t, "a staged row is refused too", func() bool {
-				return getStatusCode(cluster.client.PutObjects(t.Context(), workload.NewObjects("staged/", []int64{100 * kibibyte}))) == 503
+				return getStatusCode(cluster.client.PutObjects(t.Context(),
+					workload.NewObjects("staged/", []int64{100 * kibibyte}))) == 503
 			})
 			if liveNodeCount >= 6 {
 				cluster.verifyObjects(objects)

@@ -99,10 +99,11 @@ func (cluster *fixtureCluster) createFeatures() *fixtureFeatures {
 	bucket, err := bucketmeta.GetBucket.Call(t.Context(), mapClient.Router, metadata.RootTablet, rangeBucket)
 	require.NoError(t, err)
 	// The object tablets are 1 and 2.
-	_, err = bucketmeta.BeginTransfer.Call(t.Context(), mapClient.Router, metadata.RootTablet, bucketmeta.TransferRequest{
-		Name: rangeBucket, ID: bucket.ID, Keys: keyspace.KeyRange{Start: "sse-kms"},
-		Destination: 3 - bucket.SelectTablet(""), Reason: bucketmeta.LoadSplit,
-	})
+	_, err = bucketmeta.BeginTransfer.Call(t.Context(), mapClient.Router, metadata.RootTablet,
+		bucketmeta.TransferRequest{
+			Name: rangeBucket, ID: bucket.ID, Keys: keyspace.KeyRange{Start: "sse-kms"},
+			Destination: 3 - bucket.SelectTablet(""), Reason: bucketmeta.LoadSplit,
+		})
 	require.NoError(t, err)
 	waitUntil(t, "the transfer has ended", func() bool {
 		bucket, err := bucketmeta.GetBucket.Call(t.Context(), mapClient.Router, metadata.RootTablet, rangeBucket)
@@ -125,7 +126,8 @@ func putFeatureObjects(t *testing.T, client *minio.Core, bucket string) {
 	startUpload := func(key string) (string, []minio.CompletePart) {
 		uploadID, err := client.NewMultipartUpload(ctx, bucket, key, minio.PutObjectOptions{})
 		require.NoError(t, err)
-		part, err := client.PutObjectPart(ctx, bucket, key, uploadID, 1, bytes.NewReader(generateBytes(700)), 700, minio.PutObjectPartOptions{})
+		part, err := client.PutObjectPart(ctx, bucket, key, uploadID, 1, bytes.NewReader(generateBytes(700)), 700,
+			minio.PutObjectPartOptions{})
 		require.NoError(t, err)
 		return uploadID, []minio.CompletePart{{PartNumber: 1, ETag: part.ETag}}
 	}
@@ -133,7 +135,9 @@ func putFeatureObjects(t *testing.T, client *minio.Core, bucket string) {
 	// Ciphertext does not compress, so only one object has a second segment.
 	putObject("sse-s3", 17000, minio.PutObjectOptions{ServerSideEncryption: encrypt.NewSSE()})
 	putObject("sse-kms", 500, minio.PutObjectOptions{ServerSideEncryption: newKMSEncryption(t, "billing")})
-	putObject(sseCustomerKeyPrefix, 600, minio.PutObjectOptions{ServerSideEncryption: newCustomerEncryption(t, []byte(sseCustomerKey))})
+	putObject(sseCustomerKeyPrefix, 600, minio.PutObjectOptions{
+		ServerSideEncryption: newCustomerEncryption(t, []byte(sseCustomerKey)),
+	})
 	require.NoError(t, client.SetBucketEncryption(ctx, bucket, sse.NewConfigurationSSEKMS("billing")))
 	uploadID, parts := startUpload("multipart")
 	_, err = client.CompleteMultipartUpload(ctx, bucket, "multipart", uploadID, parts, minio.PutObjectOptions{})
@@ -160,7 +164,8 @@ func describeFeatureBuckets(t *testing.T, client *minio.Core) (lines []string) {
 			require.NoError(t, err, entry.Key)
 			content, err := io.ReadAll(body)
 			require.NoError(t, errors.Join(err, body.Close()))
-			addLine(bucket, entry.Key, entry.ETag, entry.StorageClass, describeEncryption(header), sha256.Sum256(content))
+			addLine(bucket, entry.Key, entry.ETag, entry.StorageClass, describeEncryption(header),
+				sha256.Sum256(content))
 		}
 		uploads, err := client.ListMultipartUploads(ctx, bucket, "", "", "", "", 1000)
 		require.NoError(t, err)
@@ -175,7 +180,8 @@ func describeFeatureBuckets(t *testing.T, client *minio.Core) (lines []string) {
 
 func (cluster *fixtureCluster) getFeatureUsage(day time.Time) *customeradmin.CustomerUsage {
 	date := day.Format(time.DateOnly)
-	output := cluster.runAdminCommand("usage", "--customer", featureCustomer, "--from", date, "--to", date, "--json", "--timeout", "3m")
+	output := cluster.runAdminCommand("usage", "--customer", featureCustomer, "--from", date, "--to", date, "--json",
+		"--timeout", "3m")
 	return decodeJSON[customeradmin.UsageReport](cluster.t, output).Customers[0]
 }
 
@@ -190,7 +196,9 @@ func (cluster *fixtureCluster) recordFeatures(features *fixtureFeatures) {
 	require.Len(t, features.Descriptions, 14)
 	features.UsageDay = time.Now().UTC()
 	// The reads follow all writes, and a gateway reports its counters together.
-	waitUntil(t, "the root has stored the activity", func() bool { return cluster.getFeatureUsage(features.UsageDay).EgressBytes > 0 })
+	waitUntil(t, "the root has stored the activity", func() bool {
+		return cluster.getFeatureUsage(features.UsageDay).EgressBytes > 0
+	})
 	features.Usage = describeWrites(cluster.getFeatureUsage(features.UsageDay))
 	features.Reports = map[string]string{}
 	for _, commandLine := range []string{
@@ -227,11 +235,13 @@ func (cluster *fixtureCluster) verifyFeatures(features *fixtureFeatures) {
 	}
 	for commandLine, output := range features.Reports {
 		actual := cluster.runCommandLine(commandLine + " --json")
-		require.NoError(t, checkJSONSubset(decodeJSON[any](t, output), decodeJSON[any](t, actual)), "%s printed %s", commandLine, actual)
+		require.NoError(t, checkJSONSubset(decodeJSON[any](t, output), decodeJSON[any](t, actual)), "%s printed %s",
+			commandLine, actual)
 	}
 
 	readObject := func(keyName, key string) string {
-		body, _, _, err := cluster.newFeatureClient(features, keyName).GetObject(ctx, rangeBucket, key, minio.GetObjectOptions{})
+		body, _, _, err := cluster.newFeatureClient(features, keyName).GetObject(ctx, rangeBucket, key,
+			minio.GetObjectOptions{})
 		if err != nil {
 			return getErrorCode(err)
 		}
@@ -243,8 +253,11 @@ func (cluster *fixtureCluster) verifyFeatures(features *fixtureFeatures) {
 	require.Equal(t, "InvalidAccessKeyId", readObject("revoked", "plain"))
 
 	runAsAdministrator := func(name string, arguments ...string) (stderr string, err error) {
-		directory, path := filepath.Join(filepath.Dir(cluster.adminConfigPath), "administrators"), filepath.Join(t.TempDir(), "admin.yaml")
-		settings := config.Admin{Seeds: cluster.nodes[0].Seeds, CredentialsFile: config.GetCredentialsPath(directory, name)}
+		directory := filepath.Join(filepath.Dir(cluster.adminConfigPath), "administrators")
+		path := filepath.Join(t.TempDir(), "admin.yaml")
+		settings := config.Admin{
+			Seeds: cluster.nodes[0].Seeds, CredentialsFile: config.GetCredentialsPath(directory, name),
+		}
 		require.NoError(t, config.WriteFile(path, settings))
 		_, stderr, err = captureOutput(newCommand(t, []string{"RESTRIPE_CONFIG=" + path}, executable, arguments...))
 		return stderr, err
@@ -279,7 +292,9 @@ func checkJSONSubset(expected, actual any) error {
 	case []any:
 		elements, _ := actual.([]any)
 		for _, element := range expected {
-			if !slices.ContainsFunc(elements, func(candidate any) bool { return checkJSONSubset(element, candidate) == nil }) {
+			if !slices.ContainsFunc(elements, func(candidate any) bool {
+				return checkJSONSubset(element, candidate) == nil
+			}) {
 				return fmt.Errorf("element %v is missing", element)
 			}
 		}

@@ -61,7 +61,8 @@ func TestUnknownFormatsAreRefused(t *testing.T) {
 		path := filepath.Join(filepath.Dir(cluster.adminConfigPath), config.MasterKeyFileName)
 		_, err := keyring.ReadMasterKeys(path)
 		require.NoError(t, err)
-		_, err = keyring.ReadMasterKeys(replaceFormatNumber(t, path, regexp.MustCompile(`master-key-1`), "master-key-99"))
+		_, err = keyring.ReadMasterKeys(replaceFormatNumber(t, path, regexp.MustCompile(`master-key-1`),
+			"master-key-99"))
 		require.ErrorIs(t, err, errkind.Invalid)
 	})
 }

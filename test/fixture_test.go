@@ -68,11 +68,14 @@ func (cluster *fixtureCluster) initializeCluster(flags ...string) {
 	cluster.runAdminCommand(append([]string{"init", "--tablets", "2"}, flags...)...)
 	cluster.waitForNodes()
 	require.NoError(t, cluster.client.MakeBucket(t.Context(), bucketName, minio.MakeBucketOptions{}))
-	require.NoError(t, cluster.client.MakeBucket(t.Context(), lockedBucket, minio.MakeBucketOptions{ObjectLocking: true}))
+	require.NoError(t, cluster.client.MakeBucket(t.Context(), lockedBucket,
+		minio.MakeBucketOptions{ObjectLocking: true}))
 	rules := []lifecycle.Rule{{
-		ID: "unused", Status: "Enabled", RuleFilter: lifecycle.Filter{Prefix: "unused/"}, Expiration: lifecycle.Expiration{Days: 1},
+		ID: "unused", Status: "Enabled", RuleFilter: lifecycle.Filter{Prefix: "unused/"},
+		Expiration: lifecycle.Expiration{Days: 1},
 	}}
-	require.NoError(t, cluster.client.SetBucketLifecycle(t.Context(), bucketName, &lifecycle.Configuration{Rules: rules}))
+	require.NoError(t, cluster.client.SetBucketLifecycle(t.Context(), bucketName,
+		&lifecycle.Configuration{Rules: rules}))
 }
 
 func (cluster *fixtureCluster) startPausedWave(profile string) {
@@ -92,10 +95,12 @@ func (cluster *fixtureCluster) packFixture(stored fixture) {
 		if isDeleteMarker {
 			continue
 		}
-		output := cluster.runAdminCommand("object", "locate", version.Bucket, version.Key, "--version", version.VersionID, "--json")
+		output := cluster.runAdminCommand("object", "locate", version.Bucket, version.Key,
+			"--version", version.VersionID, "--json")
 		for _, row := range decodeJSON[dataadmin.ObjectLocation](t, output).Rows {
 			if row.Length <= mebibyte {
-				require.True(t, strings.HasSuffix(row.Volume, shard.PackedSuffix), "key %s has %d bytes in volume %s", version.Key, row.Length, row.Volume)
+				require.True(t, strings.HasSuffix(row.Volume, shard.PackedSuffix), "key %s has %d bytes in volume %s",
+					version.Key, row.Length, row.Volume)
 				smallRowCount++
 			}
 		}
@@ -119,7 +124,9 @@ func TestStoredFixture(t *testing.T) {
 	require.NoError(t, err)
 	require.NotEmpty(t, paths)
 	for _, path := range paths {
-		t.Run(strings.TrimSuffix(filepath.Base(path), ".gob.gz"), func(t *testing.T) { testStoredFixture(t, readArchive[fixture](t, path)) })
+		t.Run(strings.TrimSuffix(filepath.Base(path), ".gob.gz"), func(t *testing.T) {
+			testStoredFixture(t, readArchive[fixture](t, path))
+		})
 	}
 }
 
@@ -129,7 +136,8 @@ func testStoredFixture(t *testing.T, stored fixture) {
 	cluster.startNodes()
 	cluster.verifyFixture(stored)
 	cluster.runAdminCommand("convert", "--to", "6+3", "--all", "--wait")
-	// The scrub compares all stored checksums and parity with what this build computes, and repairs a shard that differs.
+	// The scrub compares all stored checksums and parity with what this build computes, and repairs a shard that
+	// differs.
 	cluster.runAdminCommand("scrub", "--wait")
 	require.Equal(t, stored.Versions, cluster.readVersions())
 	cluster.packFixture(stored)
@@ -153,7 +161,8 @@ func testStoredFixture(t *testing.T, stored fixture) {
 	cluster.verifyFixture(stored)
 }
 
-var shouldWriteFixture = flag.Bool("write-fixture", false, "make TestWriteFixtures replace the fixtures of the unreleased formats")
+var shouldWriteFixture = flag.Bool("write-fixture", false,
+	"make TestWriteFixtures replace the fixtures of the unreleased formats")
 
 // Each fixture is in the middle of a split, so both 6+3 and 12+3 convert.
 func TestStoredFixtureGetsAFourthParity(t *testing.T) {
@@ -167,7 +176,8 @@ func TestStoredFixtureGetsAFourthParity(t *testing.T) {
 			cluster.extractFixture(stored)
 			cluster.startNodes()
 			cluster.waitForNodes()
-			raise := newCommand(t, nil, executable, "settings", "--parity-slots", "4", "--config", cluster.adminConfigPath)
+			raise := newCommand(t, nil, executable, "settings", "--parity-slots", "4",
+				"--config", cluster.adminConfigPath)
 			requireFailure(t, raise, "the metadata would not survive as many losses")
 			cluster.stopNodes()
 
@@ -181,7 +191,8 @@ func TestStoredFixtureGetsAFourthParity(t *testing.T) {
 			status := cluster.waitForNodes()
 			require.Equal(t, map[string]int64{"12+4": status.LogicalBytes}, status.LogicalBytesByProfile)
 			require.Equal(t, 4, status.MinFaultTolerance)
-			require.Contains(t, fmt.Sprint(status.Warnings), "9 voters tolerates 3 old disks, and 1 absent server in a cold start")
+			require.Contains(t, fmt.Sprint(status.Warnings),
+				"9 voters tolerates 3 old disks, and 1 absent server in a cold start")
 			cluster.stopNodes()
 
 			if filepath.Base(path) >= "cluster-v3" {

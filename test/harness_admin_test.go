@@ -36,7 +36,9 @@ func (cluster *testCluster) getConversion() waveadmin.ConversionReport {
 func (cluster *testCluster) startSplit() {
 	cluster.t.Helper()
 	cluster.runConversion("6+3")
-	waitUntil(cluster.t, "the split moves bytes", func() bool { return cluster.getConversion().Measured.NetworkBytes > mebibyte })
+	waitUntil(cluster.t, "the split moves bytes", func() bool {
+		return cluster.getConversion().Measured.NetworkBytes > mebibyte
+	})
 	require.Equal(cluster.t, waveadmin.ConversionRunning, cluster.getConversion().State)
 }
 
@@ -58,15 +60,16 @@ func (cluster *testCluster) listCohorts() []waveadmin.Cohort {
 func (cluster *testCluster) putObjectsInBothCohorts(objectCount int, objectSize int64) []workload.Object {
 	cluster.t.Helper()
 	objects := cluster.putObjects("rows/", slices.Repeat([]int64{objectSize}, objectCount))
-	for cohorts := cluster.listCohorts(); cohorts[0].LogicalBytes == 0 || cohorts[1].LogicalBytes == 0; cohorts = cluster.listCohorts() {
+	for cohorts := cluster.listCohorts(); cohorts[0].LogicalBytes == 0 ||
+		cohorts[1].LogicalBytes == 0; cohorts = cluster.listCohorts() {
 		require.Less(cluster.t, len(objects), 64, "a cohort gets no volume")
 		objects = append(objects, cluster.putObjects(fmt.Sprint(len(objects), "/"), []int64{objectSize})...)
 	}
 	return objects
 }
 
-// writeSyntheticDriveStats writes 60 daily files, in the layout of Backblaze's Drive Stats, that end today. Both models have 2,000
-// drives. YOUNG has no failure, and AGING has 24, which is an annual rate of 7.3%.
+// writeSyntheticDriveStats writes 60 daily files, in the layout of Backblaze's Drive Stats, that end today. Both models
+// have 2,000 drives. YOUNG has no failure, and AGING has 24, which is an annual rate of 7.3%.
 func writeSyntheticDriveStats(t *testing.T) string {
 	directory := t.TempDir()
 	for age := range 60 {
@@ -107,7 +110,8 @@ func (cluster *testCluster) getManifestNode(name string) devcluster.Node {
 
 func (cluster *testCluster) locateObject(key string) dataadmin.ObjectLocation {
 	cluster.t.Helper()
-	return decodeJSON[dataadmin.ObjectLocation](cluster.t, cluster.runAdminCommand("object", "locate", bucketName, key, "--json"))
+	return decodeJSON[dataadmin.ObjectLocation](cluster.t,
+		cluster.runAdminCommand("object", "locate", bucketName, key, "--json"))
 }
 
 // newClusterClient returns a client with the administrator's credentials.
@@ -147,23 +151,28 @@ func (cluster *testCluster) wipeMetadata() (outputDirectory string) {
 	manifest, outputDirectory := cluster.readManifest(), cluster.t.TempDir()
 	requireSuccess(cluster.t, cluster.newDevCommand("down"))
 	for _, node := range manifest.Nodes {
-		require.NoError(cluster.t, os.Rename(filepath.Join(node.Directory, server.MetadataSubdirectory), filepath.Join(outputDirectory, node.Name)))
+		require.NoError(cluster.t,
+			os.Rename(filepath.Join(node.Directory, server.MetadataSubdirectory),
+				filepath.Join(outputDirectory, node.Name)))
 	}
 	requireSuccess(cluster.t, cluster.newDevCommand("start-node", manifest.ListNodeNames()...))
 	return outputDirectory
 }
 
 func (cluster *testCluster) restoreMetadata(directory string) backup.RestoreReport {
-	report := decodeJSON[backup.RestoreReport](cluster.t, cluster.runAdminCommand("metadata", "restore", directory, "--json"))
+	report := decodeJSON[backup.RestoreReport](cluster.t,
+		cluster.runAdminCommand("metadata", "restore", directory, "--json"))
 	cluster.waitUntilHealthy()
 	return report
 }
 
-// collectAbandonedRows runs a collection if the shard files have blocks that no volume records. A gateway leaves such blocks when
-// a node lags by 500 ms and it writes the row to another volume, and the next seal punches them. Otherwise the volumes stay open.
+// collectAbandonedRows runs a collection if the shard files have blocks that no volume records. A gateway leaves such
+// blocks when a node lags by 500 ms and it writes the row to another volume, and the next seal punches them. Otherwise
+// the volumes stay open.
 func (cluster *testCluster) collectAbandonedRows() {
 	cluster.t.Helper()
-	fileBytes := countStoredBlocks(cluster.t, listShardFiles(cluster.t, cluster.readManifest().Nodes...)) * shard.BlockSize
+	fileBytes := countStoredBlocks(cluster.t, listShardFiles(cluster.t, cluster.readManifest().Nodes...)) *
+		shard.BlockSize
 	if excessBytes := fileBytes - cluster.getStatus().StoredBytes; excessBytes > 0 {
 		cluster.t.Logf("collecting %d bytes of abandoned rows", excessBytes)
 		cluster.runAdminCommand("gc", "--wait", "--no-pack")

@@ -65,13 +65,14 @@ func init() {
 
 var buildSkewedExecutableOnce sync.Once
 
-// getSkewedExecutable returns a binary whose time.Now adds an offset to the wall clock, and none to the monotonic clock.
-// That is how a step of the system clock looks to a process. Only the standard library differs from the product.
+// getSkewedExecutable returns a binary whose time.Now adds an offset to the wall clock, and none to the monotonic
+// clock. That is how a step of the system clock looks to a process. Only the standard library differs from the product.
 func getSkewedExecutable(t *testing.T) string {
 	directory := filepath.Dir(executable)
 	path := filepath.Join(directory, "restripe-skewed")
 	buildSkewedExecutableOnce.Do(func() {
-		timeDirectory := filepath.Join(strings.TrimSpace(requireSuccess(t, exec.Command("go", "env", "GOROOT"))), "src", "time")
+		timeDirectory := filepath.Join(strings.TrimSpace(requireSuccess(t, exec.Command("go", "env", "GOROOT"))),
+			"src", "time")
 		source, err := os.ReadFile(filepath.Join(timeDirectory, "time.go"))
 		require.NoError(t, err)
 		const readStatement = "\tsec, nsec, mono := runtimeNow()\n"
@@ -110,7 +111,10 @@ type skewedCluster struct {
 
 func startSkewedCluster(t *testing.T, flags ...string) skewedCluster {
 	cluster, path := newCluster(t), getSkewedExecutable(t)
-	arguments := []string{"dev", "up", "--dir", cluster.directory, "--base-port", strconv.Itoa(cluster.basePort), "--detach", "--tablets", "1"}
+	arguments := []string{
+		"dev", "up", "--dir", cluster.directory, "--base-port", strconv.Itoa(cluster.basePort), "--detach",
+		"--tablets", "1",
+	}
 	requireSuccess(t, newCommand(t, nil, path, append(arguments, flags...)...))
 	cluster.createBucket()
 	control, err := devcluster.OpenCluster(cluster.directory, devcluster.Launcher{Executable: path, IsDetached: true})
@@ -128,7 +132,9 @@ func (cluster skewedCluster) forTest(t *testing.T) skewedCluster {
 // stepClock sets the offset of a node's wall clock until the end of the test.
 func (cluster skewedCluster) stepClock(name string, offset time.Duration) {
 	nodes := cluster.readManifest().Nodes
-	path := nodes[slices.IndexFunc(nodes, func(node devcluster.Node) bool { return node.Name == name })].ConfigFile + ".clock"
+	path := nodes[slices.IndexFunc(nodes, func(node devcluster.Node) bool {
+		return node.Name == name
+	})].ConfigFile + ".clock"
 	writeClockOffset(cluster.t, path, offset)
 	cluster.t.Cleanup(func() { writeClockOffset(cluster.t, path, 0) })
 }

@@ -47,7 +47,8 @@ func newCluster(t *testing.T) *testCluster {
 	cluster := &testCluster{t: t, directory: t.TempDir(), basePort: ports.BasePort}
 
 	// The watchdog runs `dev down` when its standard input closes, which also happens if the test process dies.
-	watchdog := exec.Command("sh", "-c", `read -r line; [ ! -e "$1/cluster.json" ] || exec "$0" dev down --dir "$1"`, executable, cluster.directory)
+	watchdog := exec.Command("sh", "-c", `read -r line; [ ! -e "$1/cluster.json" ] || exec "$0" dev down --dir "$1"`,
+		executable, cluster.directory)
 	watchdog.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	input, err := watchdog.StdinPipe()
 	require.NoError(t, err)
@@ -81,15 +82,18 @@ func startCluster(t *testing.T, flags ...string) *testCluster {
 	return cluster
 }
 
-// newUpCommand turns the read cache off unless flags turn it on, because it would hide lost shards from a repeated verification.
+// newUpCommand turns the read cache off unless flags turn it on, because it would hide lost shards from a repeated
+// verification.
 func (cluster *testCluster) newUpCommand(flags ...string) *exec.Cmd {
-	return cluster.newDevCommand("up", append([]string{"--base-port", strconv.Itoa(cluster.basePort), "--read-cache-size", "0"}, flags...)...)
+	return cluster.newDevCommand("up",
+		append([]string{"--base-port", strconv.Itoa(cluster.basePort), "--read-cache-size", "0"}, flags...)...)
 }
 
 func (cluster *testCluster) createBucket() {
 	manifest := cluster.readManifest()
 	cluster.client = newTargetClient(cluster.t, workload.Target{
-		Endpoints: manifest.S3Endpoints, AccessKey: manifest.AccessKey, SecretKey: manifest.SecretKey, CAFile: manifest.CAFile,
+		Endpoints: manifest.S3Endpoints, AccessKey: manifest.AccessKey, SecretKey: manifest.SecretKey,
+		CAFile: manifest.CAFile,
 	})
 }
 
@@ -112,7 +116,8 @@ func (cluster *testCluster) printLogTails() {
 	for _, path := range paths {
 		content, _ := os.ReadFile(path)
 		lines := strings.SplitAfter(string(content), "\n")
-		cluster.t.Logf("end of %s:\n%s", filepath.Base(path), strings.Join(lines[max(0, len(lines)-logTailLineCount):], ""))
+		cluster.t.Logf("end of %s:\n%s", filepath.Base(path),
+			strings.Join(lines[max(0, len(lines)-logTailLineCount):], ""))
 	}
 }
 
@@ -124,11 +129,14 @@ func (cluster *testCluster) readManifest() devcluster.Manifest {
 }
 
 func (cluster *testCluster) newDevCommand(subcommand string, arguments ...string) *exec.Cmd {
-	return newCommand(cluster.t, nil, executable, append([]string{"dev", subcommand, "--dir", cluster.directory}, arguments...)...)
+	return newCommand(cluster.t, nil, executable,
+		append([]string{"dev", subcommand, "--dir", cluster.directory}, arguments...)...)
 }
 
 func (cluster *testCluster) newAdminCommand(arguments ...string) *exec.Cmd {
-	return newCommand(cluster.t, []string{"RESTRIPE_CONFIG=" + cluster.readManifest().AdminConfig}, executable, arguments...)
+	return newCommand(cluster.t, []string{
+		"RESTRIPE_CONFIG=" + cluster.readManifest().AdminConfig,
+	}, executable, arguments...)
 }
 
 func (cluster *testCluster) runAdminCommand(arguments ...string) string {
@@ -183,14 +191,19 @@ func (cluster *testCluster) openProcessControl() *devcluster.Cluster {
 
 func (cluster *testCluster) killDataNodes() []string { return cluster.killFullestNodes(3) }
 
-// killFullestNodes kills the nodeCount nodes with the most bytes in data shards, gateways excepted, and returns their names.
+// killFullestNodes kills the nodeCount nodes with the most bytes in data shards, gateways excepted, and returns their
+// names.
 func (cluster *testCluster) killFullestNodes(nodeCount int) (names []string) {
-	nodes := slices.DeleteFunc(cluster.readManifest().Nodes, func(node devcluster.Node) bool { return node.S3Address != "" })
+	nodes := slices.DeleteFunc(cluster.readManifest().Nodes, func(node devcluster.Node) bool {
+		return node.S3Address != ""
+	})
 	dataBytes := map[string]int64{}
 	for _, node := range nodes {
 		dataBytes[node.Name] = sumAllocatedBytes(selectDataShards(listShardFiles(cluster.t, node)))
 	}
-	slices.SortFunc(nodes, func(left, right devcluster.Node) int { return cmp.Compare(dataBytes[right.Name], dataBytes[left.Name]) })
+	slices.SortFunc(nodes, func(left, right devcluster.Node) int {
+		return cmp.Compare(dataBytes[right.Name], dataBytes[left.Name])
+	})
 	for _, node := range nodes[:nodeCount] {
 		require.Positive(cluster.t, dataBytes[node.Name], "node %s holds no data shard", node.Name)
 		names = append(names, node.Name)

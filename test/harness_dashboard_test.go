@@ -46,7 +46,8 @@ func findChromium(t *testing.T) string {
 func startBrowser(t *testing.T, chromiumPath string) *browser {
 	ctx, stopProcess := chromedp.NewExecAllocator(context.Background(), append(chromedp.DefaultExecAllocatorOptions[:],
 		chromedp.ExecPath(chromiumPath), chromedp.WSURLReadTimeout(commandTimeout),
-		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"), chromedp.Flag("no-proxy-server", true))...)
+		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"),
+		chromedp.Flag("no-proxy-server", true))...)
 	t.Cleanup(stopProcess)
 	ctx, closeTab := chromedp.NewContext(ctx)
 	t.Cleanup(closeTab)
@@ -77,7 +78,8 @@ func (tab *browser) getText() string { return evaluateScript[string](tab, "docum
 func (tab *browser) waitForText(pattern string) {
 	tab.t.Helper()
 	expression := regexp.MustCompile(pattern)
-	for deadline := time.Now().Add(commandTimeout); !expression.MatchString(tab.getText()); time.Sleep(10 * pollInterval) {
+	for deadline := time.Now().Add(commandTimeout); !expression.MatchString(tab.getText()); time.Sleep(10 *
+		pollInterval) {
 		if time.Now().After(deadline) {
 			require.Regexp(tab.t, expression, tab.getText())
 		}
@@ -94,7 +96,8 @@ func (tab *browser) checkLayouts(screenshotName string) {
 		if directory := os.Getenv(screenshotVariable); directory != "" {
 			image, err := chromedp.Run(tab.ctx, chromedp.FullScreenshot(100))
 			require.NoError(tab.t, err)
-			require.NoError(tab.t, os.WriteFile(filepath.Join(directory, fmt.Sprintf("%s-%d.png", screenshotName, width)), image, 0o600))
+			require.NoError(tab.t, os.WriteFile(filepath.Join(directory,
+				fmt.Sprintf("%s-%d.png", screenshotName, width)), image, 0o600))
 		}
 	}
 }
@@ -122,7 +125,9 @@ func (process dashboardProcess) fetchPath(path string) (status int, body string)
 func (process dashboardProcess) waitForMetrics(path string, substrings ...string) (text string) {
 	waitUntil(process.t, fmt.Sprintf("%s has %q", path, substrings), func() bool {
 		_, text = process.fetchPath(path)
-		return !slices.ContainsFunc(substrings, func(substring string) bool { return !strings.Contains(text, substring) })
+		return !slices.ContainsFunc(substrings, func(substring string) bool {
+			return !strings.Contains(text, substring)
+		})
 	})
 	return text
 }
@@ -150,7 +155,8 @@ func startDashboardProcess(t *testing.T, newAdminCommand func(...string) *exec.C
 
 // startSlowSplit starts a wave that outlasts the test, at 62.5 kB/s per node.
 func startSlowSplit(t *testing.T) (*testCluster, []workload.Object) {
-	cluster := startCluster(t, "--profile", "12+3", "--chunk-size", "16KiB", "--volume-size", "4MiB", "--tablets", "1", "--repair-delay", "1h",
+	cluster := startCluster(t, "--profile", "12+3", "--chunk-size", "16KiB", "--volume-size", "4MiB", "--tablets", "1",
+		"--repair-delay", "1h",
 		"--link-bandwidth", "5Mbit")
 	objects := cluster.putObjects("objects/", slices.Repeat([]int64{mebibyte}, 160))
 	cluster.runConversion("6+3")

@@ -56,9 +56,12 @@ func startFaultRun(t *testing.T, basis erasure.Basis) *faultRun {
 		profiles, parityCounts = append(profiles, profile), append(parityCounts, profile.ParityCount)
 	}
 	// The low cap makes a split last for seconds, so that faults interrupt its builds. The short delays make
-	// packing, compaction and the release of old copies run throughout. The low threshold splits the bucket over all tablets.
-	flags := []string{"--parity-basis", string(basis), "--chunk-size", "256KiB", "--volume-size", "24MiB", "--read-cache-size", "512KiB",
-		"--garbage-delay", "1s", "--pack-delay", faultPackDelay.String(), "--repair-delay", faultRepairDelay.String(), "--conversion-cap", "0.5%",
+	// packing, compaction and the release of old copies run throughout. The low threshold splits the bucket over all
+	// tablets.
+	flags := []string{"--parity-basis", string(basis), "--chunk-size", "256KiB", "--volume-size", "24MiB",
+		"--read-cache-size", "512KiB",
+		"--garbage-delay", "1s", "--pack-delay", faultPackDelay.String(), "--repair-delay", faultRepairDelay.String(),
+		"--conversion-cap", "0.5%",
 		"--range-split-objects", "10"}
 	faultyNodeCount, hasFourthParity := slices.Min(parityCounts), slices.Max(parityCounts) > maxFaultyNodeCount
 	if hasFourthParity {
@@ -66,7 +69,8 @@ func startFaultRun(t *testing.T, basis erasure.Basis) *faultRun {
 		rackCount := 1 + (16+faultyNodeCount-1)/faultyNodeCount
 		flags = append(flags, "--racks", fmt.Sprint(rackCount), "--nodes", fmt.Sprint(rackCount*faultyNodeCount))
 	}
-	run := newFaultRun(startFaultCluster(t, flags...), basis, slices.Repeat([]int64{7*mebibyte + 1, 300 * kibibyte, 5000}, 12))
+	run := newFaultRun(startFaultCluster(t, flags...), basis,
+		slices.Repeat([]int64{7*mebibyte + 1, 300 * kibibyte, 5000}, 12))
 	run.profiles, run.faultyNodeCount = profiles, faultyNodeCount
 	if hasFourthParity {
 		run.addFourthParitySlot()
@@ -80,7 +84,9 @@ func startFaultRun(t *testing.T, basis erasure.Basis) *faultRun {
 // waitUntilRebuilt is waitUntilHealthy while faultyNodes are down. The 18 metadata servers of a local cluster cannot
 // replace that many of 16 voters, so with a fourth parity it waits only for the shards.
 func (run *faultRun) waitUntilRebuilt(faultyNodes []devcluster.Node) {
-	if !slices.ContainsFunc(run.profiles, func(profile erasure.Profile) bool { return profile.ParityCount > maxFaultyNodeCount }) {
+	if !slices.ContainsFunc(run.profiles, func(profile erasure.Profile) bool {
+		return profile.ParityCount > maxFaultyNodeCount
+	}) {
 		run.waitUntilHealthy()
 		return
 	}
@@ -114,7 +120,9 @@ func startFaultCluster(t *testing.T, flags ...string) *testCluster {
 
 func (cluster *testCluster) newGatewayClient(endpoints ...string) *workload.Client {
 	manifest := cluster.readManifest()
-	client, err := workload.NewClient(workload.Target{Endpoints: endpoints, AccessKey: manifest.AccessKey, SecretKey: manifest.SecretKey, Bucket: bucketName})
+	client, err := workload.NewClient(workload.Target{
+		Endpoints: endpoints, AccessKey: manifest.AccessKey, SecretKey: manifest.SecretKey, Bucket: bucketName,
+	})
 	require.NoError(cluster.t, err)
 	cluster.t.Cleanup(client.Close)
 	return client
@@ -128,7 +136,10 @@ func (run *faultRun) logEvent(format string, arguments ...any) {
 // startTraffic starts one workload across all gateways, and one per gateway, which continues while another is paused.
 // The fields of options that it does not set can limit the load.
 func (run *faultRun) startTraffic(options workload.TrafficOptions) []*workload.Traffic {
-	options.Seed, options.WorkerCount, options.KeyCount, options.StaticObjects = *faultSeed, 6, 16, slices.Clone(run.objects)
+	options.Seed = *faultSeed
+	options.WorkerCount = 6
+	options.KeyCount = 16
+	options.StaticObjects = slices.Clone(run.objects)
 	traffics := []*workload.Traffic{run.client.StartTraffic(run.t.Context(), options)}
 	options.HasVersionedKeys = false
 	for _, endpoint := range run.readManifest().S3Endpoints {
@@ -158,7 +169,8 @@ func (run *faultRun) assertRefusalsOverlapOutages(refusals []workload.Refusal) {
 			unexpectedRefusals = append(unexpectedRefusals, refusal.String())
 		}
 	}
-	assert.Empty(run.t, unexpectedRefusals[:min(10, len(unexpectedRefusals))], "running gateways refused %d requests", len(unexpectedRefusals))
+	assert.Empty(run.t, unexpectedRefusals[:min(10, len(unexpectedRefusals))], "running gateways refused %d requests",
+		len(unexpectedRefusals))
 }
 
 func (run *faultRun) overlapsOutage(endpoint string, startTime, endTime time.Time) bool {
@@ -174,7 +186,8 @@ func (run *faultRun) logSlowRequests(traffics []*workload.Traffic) {
 		for _, slow := range traffic.GetReport().SlowRequests {
 			latency := time.Duration(slow.LatencyMilliseconds) * time.Millisecond
 			if !run.overlapsOutage(slow.Endpoint, slow.StartTime, slow.StartTime.Add(latency)) {
-				run.t.Logf("slow request: %s %q through %s at %s took %s", slow.Operation, slow.Key, slow.Endpoint, slow.StartTime.Format(eventTimeLayout), latency)
+				run.t.Logf("slow request: %s %q through %s at %s took %s", slow.Operation, slow.Key, slow.Endpoint,
+					slow.StartTime.Format(eventTimeLayout), latency)
 			}
 		}
 	}
@@ -202,7 +215,9 @@ func (run *faultRun) selectNodes(roundIndex int) []devcluster.Node {
 		}
 	}
 	isPreferred := func(node devcluster.Node) bool { return slices.Contains(preferredNames, node.Name) }
-	preferredNodes := slices.DeleteFunc(slices.Clone(nodes), func(node devcluster.Node) bool { return !isPreferred(node) })
+	preferredNodes := slices.DeleteFunc(slices.Clone(nodes), func(node devcluster.Node) bool {
+		return !isPreferred(node)
+	})
 	return append(preferredNodes, slices.DeleteFunc(nodes, isPreferred)...)[:run.faultyNodeCount]
 }
 
@@ -267,7 +282,8 @@ func (run *faultRun) copyNodeDirectories(nodes []devcluster.Node, outputDirector
 	startTime := time.Now()
 	run.killNodes(nodes)
 	for _, node := range nodes {
-		requireSuccess(run.t, newCommand(run.t, nil, "cp", "-a", node.Directory, filepath.Join(outputDirectory, node.Name)))
+		requireSuccess(run.t, newCommand(run.t, nil, "cp", "-a", node.Directory,
+			filepath.Join(outputDirectory, node.Name)))
 	}
 	run.recoverNodes(nodes, startTime)
 	run.waitUntilHealthy()
@@ -313,7 +329,9 @@ func (run *faultRun) recordOutages(nodes []devcluster.Node, startTime, endTime t
 // verifyAvailability writes new objects and reads all objects through the gateways that are not among faultyNodes.
 func (run *faultRun) verifyAvailability(faultyNodes []devcluster.Node, keyPrefix string) {
 	endpoints := slices.DeleteFunc(run.readManifest().S3Endpoints, func(endpoint string) bool {
-		return slices.ContainsFunc(faultyNodes, func(node devcluster.Node) bool { return endpoint == "http://"+node.S3Address })
+		return slices.ContainsFunc(faultyNodes, func(node devcluster.Node) bool {
+			return endpoint == "http://"+node.S3Address
+		})
 	})
 	if len(endpoints) > 0 {
 		client := run.newGatewayClient(endpoints...)
@@ -323,7 +341,9 @@ func (run *faultRun) verifyAvailability(faultyNodes []devcluster.Node, keyPrefix
 }
 
 func (run *faultRun) addObjects(client *workload.Client, keyPrefix string) {
-	objects := workload.NewObjects(keyPrefix, []int64{1, 5000, 30 * kibibyte, 100 * kibibyte, 600 * kibibyte, 3*mebibyte + 1})
+	objects := workload.NewObjects(keyPrefix, []int64{
+		1, 5000, 30 * kibibyte, 100 * kibibyte, 600 * kibibyte, 3*mebibyte + 1,
+	})
 	require.NoError(run.t, client.PutObjects(run.t.Context(), objects))
 	run.objects = append(run.objects, objects...)
 }
@@ -349,10 +369,13 @@ func listNodeNames(nodes []devcluster.Node) []string {
 }
 
 var (
-	faultDuration  = flag.Duration("fault-duration", 20*time.Second, "minimum duration of the fault rounds; every fault kind occurs at least once")
+	faultDuration = flag.Duration("fault-duration", 20*time.Second,
+		"minimum duration of the fault rounds; every fault kind occurs at least once")
 	faultSeed      = flag.Uint64("fault-seed", 1, "seed of the fault schedule and of the traffic")
-	faultPackDelay = flag.Duration("fault-pack-delay", 500*time.Millisecond, "--pack-delay of the fault runs; with a long one, the waves convert staged rows")
-	faultProfiles  = flag.String("fault-profiles", "12+3,6+3", "targets of the waves of the fault runs, in turn; as many nodes fail as the weakest has parities")
+	faultPackDelay = flag.Duration("fault-pack-delay", 500*time.Millisecond,
+		"--pack-delay of the fault runs; with a long one, the waves convert staged rows")
+	faultProfiles = flag.String("fault-profiles", "12+3,6+3",
+		"targets of the waves of the fault runs, in turn; as many nodes fail as the weakest has parities")
 )
 
 const (
@@ -381,7 +404,9 @@ var nodeFaultKinds = []faultKind{killFault, pauseFault, emptyDiskFault, oldDiskF
 const refusalTimeout = 15 * time.Second
 
 func (run *faultRun) listOtherNodes(excludedNodes ...devcluster.Node) []devcluster.Node {
-	return run.listShuffledNodes(func(node devcluster.Node) bool { return !slices.Contains(listNodeNames(excludedNodes), node.Name) })
+	return run.listShuffledNodes(func(node devcluster.Node) bool {
+		return !slices.Contains(listNodeNames(excludedNodes), node.Name)
+	})
 }
 
 // listShuffledNodes returns the nodes for which isSelected holds, in random order.

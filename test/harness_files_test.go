@@ -56,7 +56,8 @@ func listShardFiles(t *testing.T, nodes ...devcluster.Node) []regularFile {
 	}
 	return slices.DeleteFunc(files, func(file regularFile) bool {
 		name := filepath.Base(file.path)
-		return strings.HasPrefix(name, shardstore.SuperblockNamePrefix) || strings.HasPrefix(name, shardstore.IntentNamePrefix)
+		return strings.HasPrefix(name, shardstore.SuperblockNamePrefix) ||
+			strings.HasPrefix(name, shardstore.IntentNamePrefix)
 	})
 }
 
@@ -89,11 +90,13 @@ func evictFiles(t *testing.T, files []regularFile) {
 	for _, entry := range files {
 		file, err := os.Open(entry.path)
 		require.NoError(t, err)
-		require.NoError(t, errors.Join(file.Sync(), unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED), file.Close()))
+		require.NoError(t, errors.Join(file.Sync(), unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED),
+			file.Close()))
 	}
 }
 
-// hasBlockDevice reports whether directory is on a file system whose I/O the kernel counts in read_bytes and write_bytes.
+// hasBlockDevice reports whether directory is on a file system whose I/O the kernel counts in read_bytes and
+// write_bytes.
 func hasBlockDevice(t *testing.T, directory string) bool {
 	var status unix.Statfs_t
 	require.NoError(t, unix.Statfs(directory, &status))
@@ -213,7 +216,8 @@ func writeArchive(t *testing.T, path string, content any) {
 	compressor, err := gzip.NewWriterLevel(&compressed, gzip.BestCompression)
 	require.NoError(t, err)
 	require.NoError(t, errors.Join(gob.NewEncoder(compressor).Encode(content), compressor.Close()))
-	require.NoError(t, errors.Join(os.MkdirAll(filepath.Dir(path), 0o755), os.WriteFile(path, compressed.Bytes(), 0o644)))
+	require.NoError(t, errors.Join(os.MkdirAll(filepath.Dir(path), 0o755),
+		os.WriteFile(path, compressed.Bytes(), 0o644)))
 }
 
 func readArchive[Content any](t *testing.T, path string) (content Content) {
@@ -282,7 +286,8 @@ func flipByte(t *testing.T, path string, offset int64) {
 	require.NoError(t, err)
 }
 
-// destroyShards empties the shard files of nodes that all hold the same 12+3 volumes, and that are too many for a repair.
+// destroyShards empties the shard files of nodes that all hold the same 12+3 volumes, and that are too many for a
+// repair.
 func (cluster *testCluster) destroyShards(names ...string) {
 	cluster.t.Helper()
 	cluster.runAdminCommand("gc", "--wait", "--no-pack")
@@ -303,7 +308,8 @@ func TestCountStoredBlocksAcceptsDeletedAndPartlyWrittenFiles(t *testing.T) {
 	partialPath := filepath.Join(directory, "partial")
 	// The file holds two entries of 16 bytes, and no block yet.
 	require.NoError(t, os.WriteFile(partialPath, bytes.Repeat([]byte{1}, 32), 0o600))
-	require.EqualValues(t, 2, countStoredBlocks(t, []regularFile{{path: filepath.Join(directory, "deleted")}, {path: partialPath}}))
+	require.EqualValues(t, 2,
+		countStoredBlocks(t, []regularFile{{path: filepath.Join(directory, "deleted")}, {path: partialPath}}))
 }
 
 var shardNamePattern = regexp.MustCompile(`-(d\d\d|p\d-)`)

@@ -119,7 +119,10 @@ func (cluster *fixtureCluster) stopNodes() {
 
 func (cluster *fixtureCluster) runAdminCommand(arguments ...string) string {
 	cluster.t.Helper()
-	environment := []string{"RESTRIPE_CONFIG=" + cluster.adminConfigPath, "RESTRIPE_ACCESS_KEY=" + fixtureAccessKey, "RESTRIPE_SECRET_KEY=" + fixtureSecretKey}
+	environment := []string{
+		"RESTRIPE_CONFIG=" + cluster.adminConfigPath, "RESTRIPE_ACCESS_KEY=" + fixtureAccessKey,
+		"RESTRIPE_SECRET_KEY=" + fixtureSecretKey,
+	}
 	return requireSuccess(cluster.t, newCommand(cluster.t, environment, executable, arguments...))
 }
 
@@ -128,9 +131,11 @@ func (cluster *fixtureCluster) waitForNodes() (status statusadmin.Status) {
 	waitUntil(cluster.t, "all nodes are up", func() bool {
 		cluster.runAdminCommand("wait", "healthy")
 		status = decodeJSON[statusadmin.Status](cluster.t, cluster.runAdminCommand("status", "--json"))
-		return status.IsHealthy && slices.EqualFunc(status.Nodes, cluster.nodes, func(actual statusadmin.NodeStatus, expected config.Server) bool {
-			return actual.State == "up" && actual.Address == expected.Address
-		})
+		return status.IsHealthy &&
+			slices.EqualFunc(status.Nodes, cluster.nodes,
+				func(actual statusadmin.NodeStatus, expected config.Server) bool {
+					return actual.State == "up" && actual.Address == expected.Address
+				})
 	})
 	return status
 }
@@ -139,35 +144,50 @@ func (cluster *fixtureCluster) waitForNodes() (status statusadmin.Status) {
 func (cluster *fixtureCluster) putObject(bucket, key string, size int, options minio.PutObjectOptions) {
 	content := bytes.Repeat(fmt.Appendf(nil, "%-37s", fmt.Sprint(key, size)), size/37+1)[:size]
 	options.PartSize = 5 * mebibyte
-	_, err := cluster.client.Client.PutObject(cluster.t.Context(), bucket, key, bytes.NewReader(content), int64(size), options)
+	_, err := cluster.client.Client.PutObject(cluster.t.Context(), bucket, key, bytes.NewReader(content),
+		int64(size), options)
 	require.NoError(cluster.t, err)
 }
 
 func (cluster *fixtureCluster) putObjects(prefix string) {
 	for _, size := range []int{0, 1, 5000, 100 * kibibyte, 5*mebibyte + 1000} {
-		options := minio.PutObjectOptions{ContentType: "text/plain", UserMetadata: map[string]string{"origin": prefix}, UserTags: map[string]string{"class": "daily"}}
+		options := minio.PutObjectOptions{
+			ContentType: "text/plain", UserMetadata: map[string]string{"origin": prefix},
+			UserTags: map[string]string{"class": "daily"},
+		}
 		cluster.putObject(bucketName, fmt.Sprint(prefix, size), size, options)
 	}
 	cluster.putObject(lockedBucket, "versioned", 3000+len(prefix), minio.PutObjectOptions{})
-	require.NoError(cluster.t, cluster.client.RemoveObject(cluster.t.Context(), lockedBucket, "versioned", minio.RemoveObjectOptions{}))
+	require.NoError(cluster.t,
+		cluster.client.RemoveObject(cluster.t.Context(), lockedBucket, "versioned", minio.RemoveObjectOptions{}))
 	retainUntil := time.Now().UTC().AddDate(100, 0, 0)
-	cluster.putObject(lockedBucket, prefix+"retained", 9000, minio.PutObjectOptions{Mode: minio.Compliance, RetainUntilDate: retainUntil})
+	cluster.putObject(lockedBucket, prefix+"retained", 9000, minio.PutObjectOptions{
+		Mode: minio.Compliance, RetainUntilDate: retainUntil,
+	})
 	cluster.putObject(lockedBucket, prefix+"held", 9000, minio.PutObjectOptions{LegalHold: minio.LegalHoldEnabled})
 }
 
 func (cluster *fixtureCluster) readVersions() (versions []fixtureVersion) {
 	t := cluster.t
 	for _, bucket := range []string{bucketName, lockedBucket} {
-		for entry := range cluster.client.Client.ListObjects(t.Context(), bucket, minio.ListObjectsOptions{WithVersions: true, Recursive: true}) {
+		for entry := range cluster.client.Client.ListObjects(t.Context(), bucket,
+			minio.ListObjectsOptions{WithVersions: true, Recursive: true}) {
 			require.NoError(t, entry.Err)
-			version := fixtureVersion{Bucket: bucket, Key: entry.Key, VersionID: entry.VersionID, ETag: entry.ETag, ModifiedAt: entry.LastModified.UTC().Format(time.RFC3339Nano)}
+			version := fixtureVersion{
+				Bucket: bucket, Key: entry.Key, VersionID: entry.VersionID, ETag: entry.ETag,
+				ModifiedAt: entry.LastModified.UTC().Format(time.RFC3339Nano),
+			}
 			if !entry.IsDeleteMarker {
-				body, _, header, err := cluster.client.GetObject(t.Context(), bucket, entry.Key, minio.GetObjectOptions{VersionID: entry.VersionID})
+				body, _, header, err := cluster.client.GetObject(t.Context(), bucket, entry.Key,
+					minio.GetObjectOptions{VersionID: entry.VersionID})
 				require.NoError(t, err)
 				content, err := io.ReadAll(body)
 				require.NoError(t, errors.Join(err, body.Close()))
 				version.SHA256 = sha256.Sum256(content)
-				for _, name := range []string{"Content-Type", "X-Amz-Meta-Origin", "X-Amz-Tagging-Count", "X-Amz-Object-Lock-Mode", "X-Amz-Object-Lock-Retain-Until-Date", "X-Amz-Object-Lock-Legal-Hold"} {
+				for _, name := range []string{
+					"Content-Type", "X-Amz-Meta-Origin", "X-Amz-Tagging-Count", "X-Amz-Object-Lock-Mode",
+					"X-Amz-Object-Lock-Retain-Until-Date", "X-Amz-Object-Lock-Legal-Hold",
+				} {
 					version.Headers += header.Get(name) + ";"
 				}
 			}
@@ -215,14 +235,17 @@ func (cluster *fixtureCluster) verifyFixture(stored fixture) {
 	cluster.verifyVersions(stored)
 }
 
-// verifyVersions compares the bytes, ETags, version IDs, times and locks of all versions, and the buckets, with the stored ones.
+// verifyVersions compares the bytes, ETags, version IDs, times and locks of all versions, and the buckets, with the
+// stored ones.
 func (cluster *fixtureCluster) verifyVersions(stored fixture) {
 	t := cluster.t
 	require.Equal(t, stored.Versions, cluster.readVersions())
 	lockedCount := 0
 	for _, version := range stored.Versions {
 		if strings.HasSuffix(version.Key, "retained") || strings.HasSuffix(version.Key, "held") {
-			err := cluster.client.RemoveObject(t.Context(), version.Bucket, version.Key, minio.RemoveObjectOptions{VersionID: version.VersionID, GovernanceBypass: true})
+			err := cluster.client.RemoveObject(t.Context(), version.Bucket, version.Key, minio.RemoveObjectOptions{
+				VersionID: version.VersionID, GovernanceBypass: true,
+			})
 			require.Equal(t, "AccessDenied", getErrorCode(err), version.Key)
 			lockedCount++
 		}
@@ -244,12 +267,14 @@ func (cluster *fixtureCluster) verifyVersions(stored fixture) {
 // requireInitIsRefused runs init on a seed with a new disk, once the storage nodes have announced themselves.
 func (cluster *fixtureCluster) requireInitIsRefused() {
 	t := cluster.t
-	issued, err := rpc.LoadCredentials(config.GetCredentialsPath(filepath.Dir(cluster.adminConfigPath), config.AdminName))
+	issued, err := rpc.LoadCredentials(config.GetCredentialsPath(filepath.Dir(cluster.adminConfigPath),
+		config.AdminName))
 	require.NoError(t, err)
 	client := rpc.NewClient(issued, &rpc.Meter{})
 	defer client.Close()
 	waitUntil(t, "all nodes have announced themselves", func() bool {
-		state, err := membership.InspectNode.Call(t.Context(), client, topology.Peer{Address: cluster.nodes[0].Address}, metadata.Empty{})
+		state, err := membership.InspectNode.Call(t.Context(), client,
+			topology.Peer{Address: cluster.nodes[0].Address}, metadata.Empty{})
 		return err == nil && len(state.AnnouncedNodes) == fixtureNodeCount-1
 	})
 	_, stderr, err := captureOutput(newCommand(t, nil, executable, "init", "--config", cluster.adminConfigPath))
@@ -279,7 +304,8 @@ func (cluster *fixtureCluster) addNodesForFourthParity() {
 	t.Cleanup(ports.Close)
 	added := cluster.nodes[len(cluster.nodes)-1]
 	added.Name, added.Rack = fmt.Sprintf("n%02d", len(cluster.nodes)), "added"
-	added.Directory, added.Address = filepath.Join(cluster.directory, added.Name), fmt.Sprintf("%s:%d", cluster.host, ports.BasePort)
+	added.Directory = filepath.Join(cluster.directory, added.Name)
+	added.Address = fmt.Sprintf("%s:%d", cluster.host, ports.BasePort)
 	added.CredentialsFile = config.GetCredentialsPath(configDirectory, added.Name)
 	cluster.nodes = append(cluster.nodes, added)
 	for index := 1; index < 9; index++ {
@@ -305,7 +331,8 @@ func (cluster *fixtureCluster) restoreBackupWithThreeParities() {
 	require.NoError(t, os.RemoveAll(cluster.nodes[0].Directory))
 	cluster.runAdminCommand("format", "--config", cluster.getConfigPath(cluster.nodes[0]))
 	cluster.startNodes()
-	issued, err := rpc.LoadCredentials(config.GetCredentialsPath(filepath.Dir(cluster.adminConfigPath), config.AdminName))
+	issued, err := rpc.LoadCredentials(config.GetCredentialsPath(filepath.Dir(cluster.adminConfigPath),
+		config.AdminName))
 	require.NoError(t, err)
 	client := rpc.NewClient(issued, &rpc.Meter{})
 	defer client.Close()
@@ -315,7 +342,8 @@ func (cluster *fixtureCluster) restoreBackupWithThreeParities() {
 		return err == nil && len(state.AnnouncedNodes) == len(cluster.nodes)-1
 	})
 	// Nothing listens on the port that the backup has for its metadata server.
-	output := cluster.runAdminCommand("metadata", "restore", filepath.Join(cluster.directory, "backup"), "--json", "--risk-losing-writes")
+	output := cluster.runAdminCommand("metadata", "restore", filepath.Join(cluster.directory, "backup"), "--json",
+		"--risk-losing-writes")
 	require.Zero(t, decodeJSON[backup.RestoreReport](t, output).LostRowCount)
 	cluster.waitForNodes()
 }
@@ -328,18 +356,25 @@ func newFixtureClusterOnHost(t *testing.T, host string) *fixtureCluster {
 	t.Cleanup(ports.Close)
 	formatAddress := func(offset int) string { return fmt.Sprintf("%s:%d", host, ports.BasePort+offset) }
 	configDirectory, seeds := t.TempDir(), []string{formatAddress(0)}
-	cluster := &fixtureCluster{t: t, host: host, directory: t.TempDir(), adminConfigPath: filepath.Join(configDirectory, "admin.yaml")}
+	cluster := &fixtureCluster{
+		t: t, host: host, directory: t.TempDir(), adminConfigPath: filepath.Join(configDirectory, "admin.yaml"),
+	}
 	for index := range fixtureNodeCount {
 		name := fmt.Sprintf("n%02d", index)
 		cluster.nodes = append(cluster.nodes, config.Server{
 			Admin: config.Admin{Seeds: seeds, CredentialsFile: config.GetCredentialsPath(configDirectory, name)},
-			Name:  name, Rack: fmt.Sprint("r", index%5), Cohort: config.DefaultCohort, Roles: []config.Role{config.RoleStorage},
-			Directory: filepath.Join(cluster.directory, name), Address: formatAddress(index), LinkBandwidth: config.DefaultLinkBandwidth, ReservedSpace: 8 * mebibyte,
+			Name:  name, Rack: fmt.Sprint("r", index%5), Cohort: config.DefaultCohort,
+			Roles:     []config.Role{config.RoleStorage},
+			Directory: filepath.Join(cluster.directory, name), Address: formatAddress(index),
+			LinkBandwidth: config.DefaultLinkBandwidth, ReservedSpace: 8 * mebibyte,
 		})
 	}
-	cluster.nodes[0].Roles, cluster.nodes[0].S3Address = []config.Role{config.RoleStorage, config.RoleGateway, config.RoleMetadata}, formatAddress(fixtureNodeCount)
+	cluster.nodes[0].Roles = []config.Role{config.RoleStorage, config.RoleGateway, config.RoleMetadata}
+	cluster.nodes[0].S3Address = formatAddress(fixtureNodeCount)
 	require.NoError(t, config.IssueCredentials(configDirectory, cluster.nodes))
-	adminConfig := config.Admin{Seeds: seeds, CredentialsFile: config.GetCredentialsPath(configDirectory, config.AdminName)}
+	adminConfig := config.Admin{
+		Seeds: seeds, CredentialsFile: config.GetCredentialsPath(configDirectory, config.AdminName),
+	}
 	require.NoError(t, config.WriteFile(cluster.adminConfigPath, adminConfig))
 	issued, err := rpc.LoadCredentials(adminConfig.CredentialsFile)
 	require.NoError(t, err)
@@ -364,8 +399,9 @@ func (cluster *fixtureCluster) enableHTTPS() {
 
 func (cluster *fixtureCluster) newS3Client(accessKey, secretKey string) *minio.Core {
 	client, err := minio.NewCore(cluster.nodes[0].S3Address, &minio.Options{
-		Creds: credentials.NewStaticV4(accessKey, secretKey, ""), Region: "us-east-1", BucketLookup: minio.BucketLookupPath,
-		Secure: true, Transport: cluster.transport,
+		Creds: credentials.NewStaticV4(accessKey, secretKey, ""), Region: "us-east-1",
+		BucketLookup: minio.BucketLookupPath,
+		Secure:       true, Transport: cluster.transport,
 	})
 	require.NoError(cluster.t, err)
 	return client
@@ -381,7 +417,9 @@ func (cluster *fixtureCluster) captureFixture(stored fixture) fixture {
 	}
 	cluster.stopNodes()
 	stored.ClusterID = cluster.clusterID
-	stored.Files = readSparseFiles(cluster.t, cluster.directory, func(name string) bool { return !strings.HasPrefix(name, "reserve-") })
+	stored.Files = readSparseFiles(cluster.t, cluster.directory, func(name string) bool {
+		return !strings.HasPrefix(name, "reserve-")
+	})
 	stored.CredentialFiles = readSparseFiles(cluster.t, filepath.Dir(cluster.adminConfigPath), func(name string) bool {
 		return filepath.Ext(name) != ".yaml"
 	})
@@ -397,8 +435,11 @@ func (cluster *fixtureCluster) addMetadataServers(serverCount int) {
 	configDirectory := filepath.Dir(cluster.adminConfigPath)
 	for index := range serverCount {
 		node := cluster.nodes[1]
-		node.Name, node.Address = fmt.Sprintf("n%02d", len(cluster.nodes)), fmt.Sprintf("%s:%d", fixtureHost, ports.BasePort+index)
-		node.Rack, node.Roles, node.Directory = node.Name, []config.Role{config.RoleMetadata}, filepath.Join(cluster.directory, node.Name)
+		node.Name = fmt.Sprintf("n%02d", len(cluster.nodes))
+		node.Address = fmt.Sprintf("%s:%d", fixtureHost, ports.BasePort+index)
+		node.Rack = node.Name
+		node.Roles = []config.Role{config.RoleMetadata}
+		node.Directory = filepath.Join(cluster.directory, node.Name)
 		node.CredentialsFile = config.GetCredentialsPath(configDirectory, node.Name)
 		path := filepath.Join(configDirectory, node.Name+".yaml")
 		require.NoError(t, config.IssueCredentials(configDirectory, []config.Server{node}))

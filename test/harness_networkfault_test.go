@@ -26,7 +26,11 @@ type networkFault struct {
 // nodePartitions separate 3 nodes from all others. Their gateways may refuse requests.
 var nodePartitions = []networkFault{
 	{"full partition", selectPartitionedNodes, listAllFlows},
-	{"no inbound connections", selectPartitionedNodes, func(faultyName, peerName string) []flow { return listDialFlows(peerName, faultyName) }},
+	{
+		"no inbound connections", selectPartitionedNodes, func(faultyName, peerName string) []flow {
+			return listDialFlows(peerName, faultyName)
+		},
+	},
 	{"no outbound connections", selectPartitionedNodes, listDialFlows},
 	{"lost replies", selectPartitionedNodes, func(faultyName, peerName string) []flow {
 		return []flow{{faultyName, peerName, true}, {peerName, faultyName, true}}
@@ -46,7 +50,8 @@ func (run *faultRun) runNetworkRound(index int, fault networkFault, profile stri
 	faultyNodes, peers := fault.selectNodes(run, index)
 	run.startWave(index, profile)
 	// Some faults end before they are detected, and some last until the wave has finished.
-	endTime, awaitsWave := time.Now().Add(time.Duration(run.random.Int64N(int64(4*faultRepairDelay)))), run.random.IntN(3) == 0
+	endTime := time.Now().Add(time.Duration(run.random.Int64N(int64(4 * faultRepairDelay))))
+	awaitsWave := run.random.IntN(3) == 0
 	run.injectNetworkFault(index, fault, faultyNodes, peers, func() {
 		if time.Sleep(time.Until(endTime)); awaitsWave {
 			run.logEvent("waiting for the wave")
@@ -55,8 +60,11 @@ func (run *faultRun) runNetworkRound(index int, fault networkFault, profile stri
 	})
 }
 
-// injectNetworkFault blocks the flows of fault, verifies that reads and writes succeed, and unblocks them after waitForEnd.
-func (run *faultRun) injectNetworkFault(roundIndex int, fault networkFault, faultyNodes, peers []devcluster.Node, waitForEnd func()) {
+// injectNetworkFault blocks the flows of fault, verifies that reads and writes succeed, and unblocks them after
+// waitForEnd.
+func (run *faultRun) injectNetworkFault(
+	roundIndex int, fault networkFault, faultyNodes, peers []devcluster.Node, waitForEnd func(),
+) {
 	var flows []flow
 	for _, faultyNode := range faultyNodes {
 		for _, peer := range peers {
@@ -95,7 +103,9 @@ func (run *faultRun) findLeader(isRoot bool) devcluster.Node {
 	waitUntil(run.t, "the tablet has a leader", func() bool {
 		for _, tablet := range run.getStatus().Tablets {
 			if (tablet.ID == uint32(metadata.RootTablet)) == isRoot {
-				leaders = append(leaders, run.listShuffledNodes(func(node devcluster.Node) bool { return node.Name == tablet.Leader })...)
+				leaders = append(leaders, run.listShuffledNodes(func(node devcluster.Node) bool {
+					return node.Name == tablet.Leader
+				})...)
 			}
 		}
 		return len(leaders) > 0
@@ -121,7 +131,9 @@ func selectTabletLeaderLinks(run *faultRun, _ int) (faultyNodes, peers []devclus
 func selectRootLeaderLinks(run *faultRun, _ int) (faultyNodes, peers []devcluster.Node) {
 	leader := run.findLeader(true)
 	rack := run.listShuffledNodes(func(node devcluster.Node) bool { return node.Rack != leader.Rack })[0].Rack
-	return []devcluster.Node{leader}, run.listShuffledNodes(func(node devcluster.Node) bool { return node.Rack == rack })
+	return []devcluster.Node{leader}, run.listShuffledNodes(func(node devcluster.Node) bool {
+		return node.Rack == rack
+	})
 }
 
 // selectStorageLink returns the nodes of two parity shards of one volume, which exchange data in its split.

@@ -44,17 +44,20 @@ type proxyNetwork struct {
 	blockedFlows map[flow]bool
 	// changed is closed when blockedFlows is replaced.
 	changed chan struct{}
-	// smallPacketNode, unless it is empty, names a node whose connections stall once it sends over maxPacketBytes at once.
+	// smallPacketNode, unless it is empty, names a node whose connections stall once it sends over maxPacketBytes at
+	// once.
 	smallPacketNode string
 }
 
-// startProxies restarts the cluster with each node on a loopback address of its own, and a proxy at its advertised address.
+// startProxies restarts the cluster with each node on a loopback address of its own, and a proxy at its advertised
+// address.
 func (run *faultRun) startProxies() {
 	proxySemaphore <- struct{}{}
 	run.t.Cleanup(func() { <-proxySemaphore })
 	nodes := run.readManifest().Nodes
 	network := &proxyNetwork{
-		t: run.t, nodeNames: map[netip.Addr]string{}, listenAddresses: map[string]string{}, listeners: map[string]net.Listener{}, changed: make(chan struct{}),
+		t: run.t, nodeNames: map[netip.Addr]string{}, listenAddresses: map[string]string{},
+		listeners: map[string]net.Listener{}, changed: make(chan struct{}),
 	}
 	run.killNodes(nodes)
 	for index, node := range nodes {
@@ -81,7 +84,8 @@ func (network *proxyNetwork) openListeners(nodes []devcluster.Node) {
 		require.NoError(network.t, err)
 		network.listeners[node.Name] = listener
 		go func() {
-			for connection, err := listener.Accept(); !errors.Is(err, net.ErrClosed); connection, err = listener.Accept() {
+			for connection, err := listener.Accept(); !errors.Is(err,
+				net.ErrClosed); connection, err = listener.Accept() {
 				// A proxy that stopped here, as after EMFILE, would cut its node off for the rest of the run.
 				if err != nil {
 					fmt.Fprintf(os.Stderr, "the proxy of %s failed to accept a connection: %v\n", node.Name, err)

@@ -26,7 +26,8 @@ const (
 	roleSecretKey        = "test-only-secret-of-separate-role-nodes0"
 )
 
-// roleCluster has one process for each role and one object tablet, so a fault of a metadata server costs no shard or gateway.
+// roleCluster has one process for each role and one object tablet, so a fault of a metadata server costs no shard or
+// gateway.
 type roleCluster struct {
 	t                                         *testing.T
 	directory                                 string
@@ -49,7 +50,9 @@ func startRoleClusterWithRacks(t *testing.T, metadataServerCount, rackCount int,
 	ports, err := devcluster.ReservePorts(max(reservedPortCount, metadataServerCount+roleStorageNodeCount+4))
 	require.NoError(t, err)
 	t.Cleanup(ports.Close)
-	c := &roleCluster{t: t, directory: t.TempDir(), nodes: map[string]config.Server{}, processes: map[string]*exec.Cmd{}}
+	c := &roleCluster{
+		t: t, directory: t.TempDir(), nodes: map[string]config.Server{}, processes: map[string]*exec.Cmd{},
+	}
 	c.metadataNames = c.addNodes(config.RoleMetadata, metadataServerCount, ports.BasePort)
 	for index, name := range c.metadataNames {
 		node := c.nodes[name]
@@ -82,8 +85,10 @@ func (c *roleCluster) addNodes(role config.Role, nodeCount, basePort int) (names
 		name, port := fmt.Sprintf("%c%02d", role[0], index), basePort+len(c.nodes)
 		node := config.Server{
 			Admin: config.Admin{CredentialsFile: config.GetCredentialsPath(c.directory, name)},
-			Name:  name, Rack: name, Cohort: config.DefaultCohort, Roles: []config.Role{role}, Directory: c.getPath(name, ""),
-			Address: fmt.Sprint("127.0.0.1:", port), LinkBandwidth: config.DefaultLinkBandwidth, ReservedSpace: 8 * mebibyte,
+			Name:  name, Rack: name, Cohort: config.DefaultCohort, Roles: []config.Role{role},
+			Directory: c.getPath(name, ""),
+			Address:   fmt.Sprint("127.0.0.1:", port), LinkBandwidth: config.DefaultLinkBandwidth,
+			ReservedSpace: 8 * mebibyte,
 		}
 		if role == config.RoleGateway {
 			node.S3Address = fmt.Sprint("127.0.0.1:", port+nodeCount)
@@ -109,7 +114,9 @@ func (c *roleCluster) listAddresses(names []string) (addresses []string) {
 }
 
 func (c *roleCluster) setAdminSeeds(names ...string) {
-	settings := config.Admin{Seeds: c.listAddresses(names), CredentialsFile: config.GetCredentialsPath(c.directory, config.AdminName)}
+	settings := config.Admin{
+		Seeds: c.listAddresses(names), CredentialsFile: config.GetCredentialsPath(c.directory, config.AdminName),
+	}
 	require.NoError(c.t, config.WriteFile(c.getPath("admin", ".yaml"), settings))
 }
 
@@ -119,7 +126,9 @@ func (c *roleCluster) startNodes(names ...string) {
 		log, err := os.Create(c.getPath(name, ".log"))
 		require.NoError(c.t, err)
 		process := exec.Command(executable, "server", "--config", c.getPath(name, ".yaml"))
-		process.Env, process.Stderr, process.SysProcAttr = []string{"GOMAXPROCS=2"}, log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+		process.Env = []string{"GOMAXPROCS=2"}
+		process.Stderr = log
+		process.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 		require.NoError(c.t, process.Start())
 		c.processes[name] = process
 		require.NoError(c.t, log.Close())
@@ -138,7 +147,8 @@ func (c *roleCluster) replaceDisks(names ...string) {
 }
 
 func (c *roleCluster) newNodeCommand(command, name string) *exec.Cmd {
-	return newCommand(c.t, []string{"RESTRIPE_LOG_LEVEL=error"}, executable, command, "--config", c.getPath(name, ".yaml"))
+	return newCommand(c.t, []string{"RESTRIPE_LOG_LEVEL=error"}, executable, command,
+		"--config", c.getPath(name, ".yaml"))
 }
 
 func (c *roleCluster) sendSignal(signal syscall.Signal, names ...string) {
@@ -196,7 +206,10 @@ func (c *roleCluster) revertDisks(names ...string) {
 }
 
 func (c *roleCluster) newAdminCommand(arguments ...string) *exec.Cmd {
-	environment := []string{"RESTRIPE_CONFIG=" + c.getPath("admin", ".yaml"), "RESTRIPE_ACCESS_KEY=" + roleAccessKey, "RESTRIPE_SECRET_KEY=" + roleSecretKey}
+	environment := []string{
+		"RESTRIPE_CONFIG=" + c.getPath("admin", ".yaml"), "RESTRIPE_ACCESS_KEY=" + roleAccessKey,
+		"RESTRIPE_SECRET_KEY=" + roleSecretKey,
+	}
 	return newCommand(c.t, environment, executable, arguments...)
 }
 
@@ -206,7 +219,9 @@ func (c *roleCluster) runAdminCommand(arguments ...string) string {
 }
 
 // waitForStatus returns the first status that isExpected accepts. It outlasts an outage.
-func (c *roleCluster) waitForStatus(description string, isExpected func(statusadmin.Status) bool) (status statusadmin.Status) {
+func (c *roleCluster) waitForStatus(
+	description string, isExpected func(statusadmin.Status) bool,
+) (status statusadmin.Status) {
 	c.t.Helper()
 	waitUntil(c.t, description, func() bool {
 		stdout, _, err := captureOutput(c.newAdminCommand("status", "--json"))
@@ -223,7 +238,9 @@ func (c *roleCluster) waitUntilUp(names ...string) statusadmin.Status {
 	c.t.Helper()
 	return c.waitForStatus(fmt.Sprint("the cluster is healthy with ", names), func(status statusadmin.Status) bool {
 		return status.IsHealthy && !slices.ContainsFunc(names, func(name string) bool {
-			return !slices.ContainsFunc(status.Nodes, func(node statusadmin.NodeStatus) bool { return node.Name == name && node.State == "up" })
+			return !slices.ContainsFunc(status.Nodes, func(node statusadmin.NodeStatus) bool {
+				return node.Name == name && node.State == "up"
+			})
 		})
 	})
 }
@@ -266,7 +283,8 @@ func hasVoterCount(status statusadmin.Status, voterCount int) bool {
 	})
 }
 
-// restartWithout kills every node, and starts all but the first absentCount metadata servers, whose addresses it returns.
+// restartWithout kills every node, and starts all but the first absentCount metadata servers, whose addresses it
+// returns.
 func (c *roleCluster) restartWithout(absentCount int) []string {
 	c.killAllNodes()
 	c.startNodes(c.listNames()[absentCount:]...)
@@ -293,12 +311,15 @@ func (c *roleCluster) waitUntilRootFilesList(holders, listed []string) {
 	waitUntil(c.t, "the nodes have stored the root's record", func() bool {
 		return !slices.ContainsFunc(holders, func(name string) bool {
 			content, _ := os.ReadFile(filepath.Join(c.getPath(name, ""), "root-record"))
-			return slices.ContainsFunc(c.listAddresses(listed), func(address string) bool { return !strings.Contains(string(content), address) })
+			return slices.ContainsFunc(c.listAddresses(listed), func(address string) bool {
+				return !strings.Contains(string(content), address)
+			})
 		})
 	})
 }
 
-// initializeAgain creates a new cluster with the same credentials. The nodes keptNames keep their directories, and stay stopped.
+// initializeAgain creates a new cluster with the same credentials. The nodes keptNames keep their directories, and stay
+// stopped.
 func (c *roleCluster) initializeAgain(repairDelay string, keptNames ...string) {
 	c.killAllNodes()
 	emptied := slices.DeleteFunc(c.listNames(), func(name string) bool { return slices.Contains(keptNames, name) })
@@ -313,15 +334,20 @@ func (c *roleCluster) initializeAgain(repairDelay string, keptNames ...string) {
 func (c *roleCluster) waitUntilRegistered(names ...string) {
 	c.t.Helper()
 	for _, name := range names {
-		waitUntil(c.t, name+" has registered", func() bool { return strings.Contains(c.readLog(name), "registered with the cluster") })
+		waitUntil(c.t, name+" has registered", func() bool {
+			return strings.Contains(c.readLog(name), "registered with the cluster")
+		})
 	}
 }
 
-// waitForReplacement returns the members of a tablet once they exclude names, and no server has two replicas that could move.
+// waitForReplacement returns the members of a tablet once they exclude names, and no server has two replicas that could
+// move.
 func (c *roleCluster) waitForReplacement(tabletID int, names ...string) []string {
 	c.t.Helper()
 	return c.waitForStatus(fmt.Sprint(names, " are replaced"), func(status statusadmin.Status) bool {
 		excluded := slices.Concat(names, status.Tablets[1-tabletID].Members)
-		return status.IsHealthy && !slices.ContainsFunc(status.Tablets[tabletID].Members, func(name string) bool { return slices.Contains(excluded, name) })
+		return status.IsHealthy && !slices.ContainsFunc(status.Tablets[tabletID].Members, func(name string) bool {
+			return slices.Contains(excluded, name)
+		})
 	}).Tablets[tabletID].Members
 }

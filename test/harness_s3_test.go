@@ -48,8 +48,9 @@ func (cluster *testCluster) createKey(customer string, flags ...string) customer
 		location, err := url.Parse(endpoint)
 		require.NoError(cluster.t, err)
 		client, err := minio.NewCore(location.Host, &minio.Options{
-			Creds: credentials.NewStaticV4(key.AccessKey, key.SecretKey, ""), Region: "us-east-1", BucketLookup: minio.BucketLookupPath,
-			Secure: manifest.CAFile != "", Transport: transport,
+			Creds: credentials.NewStaticV4(key.AccessKey, key.SecretKey, ""), Region: "us-east-1",
+			BucketLookup: minio.BucketLookupPath,
+			Secure:       manifest.CAFile != "", Transport: transport,
 		})
 		require.NoError(cluster.t, err)
 		key.gateways = append(key.gateways, client)
@@ -58,7 +59,8 @@ func (cluster *testCluster) createKey(customer string, flags ...string) customer
 }
 
 func putText(ctx context.Context, client *minio.Core, bucket, key string) error {
-	_, err := client.PutObject(ctx, bucket, key, strings.NewReader(key), int64(len(key)), "", "", minio.PutObjectOptions{})
+	_, err := client.PutObject(ctx, bucket, key, strings.NewReader(key), int64(len(key)), "", "",
+		minio.PutObjectOptions{})
 	return err
 }
 
@@ -71,7 +73,8 @@ func getText(ctx context.Context, client *minio.Core, bucket, key string) error 
 }
 
 func copyText(ctx context.Context, client *minio.Core, sourceBucket, targetBucket string) error {
-	return keepError(client.CopyObject(ctx, sourceBucket, "key", targetBucket, "copy", nil, minio.CopySrcOptions{}, minio.PutObjectOptions{}))
+	return keepError(client.CopyObject(ctx, sourceBucket, "key", targetBucket, "copy", nil, minio.CopySrcOptions{},
+		minio.PutObjectOptions{}))
 }
 
 func getErrorCode(err error) string { return minio.ToErrorResponse(err).Code }
@@ -103,7 +106,8 @@ func putZeros(t *testing.T, client *minio.Core, bucket, key string, size int64, 
 
 // sumListings computes through S3 what a bucket stores.
 func sumListings(t *testing.T, client *minio.Core, bucket string) (sum metadata.BucketUsage) {
-	for entry := range client.Client.ListObjects(t.Context(), bucket, minio.ListObjectsOptions{WithVersions: true, Recursive: true}) {
+	for entry := range client.Client.ListObjects(t.Context(), bucket,
+		minio.ListObjectsOptions{WithVersions: true, Recursive: true}) {
 		require.NoError(t, entry.Err)
 		if entry.IsDeleteMarker {
 			sum.DeleteMarkerCount++
@@ -141,7 +145,9 @@ func getUsageFlags(customer string) []string {
 	return []string{"usage", "--customer", customer, "--from", time.Now().UTC().AddDate(0, 0, -1).Format(time.DateOnly)}
 }
 
-func getCustomerUsage(t *testing.T, runAdminCommand func(...string) string, customer string) *customeradmin.CustomerUsage {
+func getCustomerUsage(
+	t *testing.T, runAdminCommand func(...string) string, customer string,
+) *customeradmin.CustomerUsage {
 	output := runAdminCommand(append(getUsageFlags(customer), "--json", "--timeout", "3m")...)
 	return decodeJSON[customeradmin.UsageReport](t, output).Customers[0]
 }
@@ -174,39 +180,50 @@ func generateBytes(size int) []byte {
 const lockedBucket = "locked"
 
 func listVersions(t *testing.T, client *minio.Core) (versions []minio.ObjectInfo) {
-	for version := range client.Client.ListObjects(t.Context(), lockedBucket, minio.ListObjectsOptions{WithVersions: true, Recursive: true, MaxKeys: 2}) {
+	for version := range client.Client.ListObjects(t.Context(), lockedBucket, minio.ListObjectsOptions{
+		WithVersions: true, Recursive: true, MaxKeys: 2,
+	}) {
 		require.NoError(t, version.Err)
 		versions = append(versions, version)
 	}
 	return versions
 }
 
-func removeVersions(t *testing.T, client *minio.Core, versions []minio.ObjectInfo, bypassesGovernance bool) (errorCodes []string) {
+func removeVersions(
+	t *testing.T, client *minio.Core, versions []minio.ObjectInfo, bypassesGovernance bool,
+) (errorCodes []string) {
 	queue := make(chan minio.ObjectInfo, len(versions))
 	for _, version := range versions {
 		queue <- version
 	}
 	close(queue)
-	for failure := range client.RemoveObjects(t.Context(), lockedBucket, queue, minio.RemoveObjectsOptions{GovernanceBypass: bypassesGovernance}) {
+	for failure := range client.RemoveObjects(t.Context(), lockedBucket, queue,
+		minio.RemoveObjectsOptions{GovernanceBypass: bypassesGovernance}) {
 		errorCodes = append(errorCodes, getErrorCode(failure.Err))
 	}
 	return errorCodes
 }
 
-// putLockedVersions stores a version by PutObject, by a multipart upload and by a copy, and returns their contents by ID.
+// putLockedVersions stores a version by PutObject, by a multipart upload and by a copy, and returns their contents by
+// ID.
 func putLockedVersions(t *testing.T, client *minio.Core) map[string][]byte {
 	contents := map[string][]byte{}
 	options := minio.PutObjectOptions{
-		Mode: minio.Governance, RetainUntilDate: time.Now().Add(24 * time.Hour), UserTags: map[string]string{"class": "daily"}, PartSize: 5 * mebibyte,
+		Mode: minio.Governance, RetainUntilDate: time.Now().Add(24 * time.Hour),
+		UserTags: map[string]string{"class": "daily"}, PartSize: 5 * mebibyte,
 	}
 	var source minio.CopySrcOptions
 	for index, size := range []int{100 * kibibyte, 6 * mebibyte} {
 		content := bytes.Repeat([]byte{byte(index + 1)}, size)
-		info, err := client.Client.PutObject(t.Context(), lockedBucket, "key", bytes.NewReader(content), int64(size), options)
+		info, err := client.Client.PutObject(t.Context(), lockedBucket, "key", bytes.NewReader(content),
+			int64(size), options)
 		require.NoError(t, err)
-		contents[info.VersionID], source = content, minio.CopySrcOptions{Bucket: lockedBucket, Object: "key", VersionID: info.VersionID}
+		contents[info.VersionID] = content
+		source = minio.CopySrcOptions{Bucket: lockedBucket, Object: "key", VersionID: info.VersionID}
 	}
-	destination := minio.CopyDestOptions{Bucket: lockedBucket, Object: "copy", Mode: options.Mode, RetainUntilDate: options.RetainUntilDate}
+	destination := minio.CopyDestOptions{
+		Bucket: lockedBucket, Object: "copy", Mode: options.Mode, RetainUntilDate: options.RetainUntilDate,
+	}
 	info, err := client.Client.CopyObject(t.Context(), destination, source)
 	require.NoError(t, err)
 	contents[info.VersionID] = contents[source.VersionID]
@@ -217,7 +234,8 @@ func putLockedVersions(t *testing.T, client *minio.Core) map[string][]byte {
 func verifyVersions(t *testing.T, client *minio.Core, expected []minio.ObjectInfo, contents map[string][]byte) {
 	require.Equal(t, expected, listVersions(t, client))
 	for _, version := range expected {
-		body, info, _, err := client.GetObject(t.Context(), lockedBucket, version.Key, minio.GetObjectOptions{VersionID: version.VersionID})
+		body, info, _, err := client.GetObject(t.Context(), lockedBucket, version.Key,
+			minio.GetObjectOptions{VersionID: version.VersionID})
 		if version.IsDeleteMarker {
 			require.Equal(t, http.StatusMethodNotAllowed, minio.ToErrorResponse(err).StatusCode)
 			continue
@@ -226,8 +244,11 @@ func verifyVersions(t *testing.T, client *minio.Core, expected []minio.ObjectInf
 		content, err := io.ReadAll(body)
 		require.NoError(t, err)
 		require.NoError(t, body.Close())
-		require.True(t, bytes.Equal(contents[version.VersionID], content), "version %s has other content", version.VersionID)
-		require.Equal(t, []any{version.VersionID, version.ETag, version.LastModified, 1}, []any{info.VersionID, info.ETag, info.LastModified, info.UserTagCount})
+		require.True(t, bytes.Equal(contents[version.VersionID], content), "version %s has other content",
+			version.VersionID)
+		require.Equal(t, []any{version.VersionID, version.ETag, version.LastModified, 1}, []any{
+			info.VersionID, info.ETag, info.LastModified, info.UserTagCount,
+		})
 	}
 }
 
@@ -242,7 +263,9 @@ func startLoadBalancer(t *testing.T, endpoints []string) string {
 	var requestCount atomic.Int64
 	ready.Store(&endpoints)
 	t.Cleanup(clock.StartRepeating(t.Context(), 5*pollInterval, func(context.Context) bool {
-		if polled := slices.DeleteFunc(slices.Clone(endpoints), func(endpoint string) bool { return !isGatewayReady(endpoint) }); len(polled) > 0 {
+		if polled := slices.DeleteFunc(slices.Clone(endpoints), func(endpoint string) bool {
+			return !isGatewayReady(endpoint)
+		}); len(polled) > 0 {
 			ready.Store(&polled)
 		}
 		return true

@@ -17,14 +17,22 @@ import (
 var backupClients = []backupClient{
 	{"restic", "restic", "restic backup ~/documents/small; restic forget latest --prune", "restic check --read-data"},
 	{
-		"rclone", "rclone", "rclone move store:rclone/documents/large store:rclone/moved; rclone move store:rclone/moved store:rclone/documents/large",
+		"rclone", "rclone",
+		"rclone move store:rclone/documents/large store:rclone/moved; rclone move store:rclone/moved store:rclone/documents/large",
 		"rclone check ~/documents store:rclone/documents",
 	},
-	{"s5cmd", "s5cmd", "s5cmd mv 's3://s5cmd/documents/large/*' s3://s5cmd/moved/; s5cmd mv 's3://s5cmd/moved/*' s3://s5cmd/documents/large/", ""},
-	{"aws", "AWS CLI", "aws s3 mv --recursive s3://aws/documents/large s3://aws/moved; aws s3 mv --recursive s3://aws/moved s3://aws/documents/large", ""},
+	{
+		"s5cmd", "s5cmd",
+		"s5cmd mv 's3://s5cmd/documents/large/*' s3://s5cmd/moved/; s5cmd mv 's3://s5cmd/moved/*' s3://s5cmd/documents/large/", "",
+	},
+	{
+		"aws", "AWS CLI",
+		"aws s3 mv --recursive s3://aws/documents/large s3://aws/moved; aws s3 mv --recursive s3://aws/moved s3://aws/documents/large", "",
+	},
 }
 
-// backupClient is a program with a snippet in docs/guide/clients.md. Its bucket and its customer have the program's name.
+// backupClient is a program with a snippet in docs/guide/clients.md. Its bucket and its customer have the program's
+// name.
 type backupClient struct {
 	program, heading string
 	// changeCommands run after the snippet's backup, and checkCommands after each restore. Each is a shell script.
@@ -50,9 +58,12 @@ func (run *clientRun) runScript(t *testing.T, scripts ...string) string {
 }
 
 func (run *clientRun) listVersions(t *testing.T) (versions []objectVersion) {
-	for object := range run.key.gateways[0].ListObjectsIter(t.Context(), run.program, minio.ListObjectsOptions{Recursive: true, WithVersions: true}) {
+	for object := range run.key.gateways[0].ListObjectsIter(t.Context(), run.program,
+		minio.ListObjectsOptions{Recursive: true, WithVersions: true}) {
 		require.NoError(t, object.Err)
-		versions = append(versions, objectVersion{object.Key, object.VersionID, object.ETag, object.Size, object.LastModified})
+		versions = append(versions, objectVersion{
+			object.Key, object.VersionID, object.ETag, object.Size, object.LastModified,
+		})
 	}
 	return versions
 }
@@ -85,7 +96,8 @@ func newClientRun(cluster *testCluster, client backupClient, homeDirectory strin
 	run := &clientRun{backupClient: client, key: cluster.createKey(client.program)}
 	run.environment = []string{
 		"HOME=" + homeDirectory, "LC_ALL=C.UTF-8", "AWS_EC2_METADATA_DISABLED=true", "AWS_DEFAULT_REGION=us-east-1",
-		"AWS_ACCESS_KEY_ID=" + run.key.AccessKey, "AWS_SECRET_ACCESS_KEY=" + run.key.SecretKey, "AWS_ENDPOINT_URL=" + manifest.S3Endpoints[0],
+		"AWS_ACCESS_KEY_ID=" + run.key.AccessKey, "AWS_SECRET_ACCESS_KEY=" + run.key.SecretKey,
+		"AWS_ENDPOINT_URL=" + manifest.S3Endpoints[0],
 	}
 	if manifest.CAFile != "" {
 		run.environment = append(run.environment, "SSL_CERT_FILE="+manifest.CAFile,

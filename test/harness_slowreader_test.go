@@ -23,12 +23,14 @@ import (
 const (
 	// slowObjectSize exceeds what a gateway and the sockets buffer. Its last row is small, so it is staged and packed.
 	slowObjectSize = 30*mebibyte + 5000
-	// A slow reader stalls for copyCount times copyInterval, which is longer than packing and the release of the old copy take.
+	// A slow reader stalls for copyCount times copyInterval, which is longer than packing and the release of the old
+	// copy take.
 	copyCount    = 20
 	copyInterval = 400 * time.Millisecond
 )
 
-// slowReaders stall in the download of a deleted object, and meanwhile copy a small one, while moves change the extents of both.
+// slowReaders stall in the download of a deleted object, and meanwhile copy a small one, while moves change the extents
+// of both.
 type slowReaders struct {
 	stopWorkers func()
 
@@ -50,17 +52,23 @@ func (run *faultRun) startSlowReaders() *slowReaders {
 	run.t.Cleanup(readers.stopWorkers)
 	for index, endpoint := range manifest.S3Endpoints {
 		client, err := minio.NewCore(strings.TrimPrefix(endpoint, "http://"), &minio.Options{
-			Creds: credentials.NewStaticV4(manifest.AccessKey, manifest.SecretKey, ""), Region: "us-east-1", BucketLookup: minio.BucketLookupPath, MaxRetries: 1,
+			Creds: credentials.NewStaticV4(manifest.AccessKey, manifest.SecretKey, ""), Region: "us-east-1",
+			BucketLookup: minio.BucketLookupPath, MaxRetries: 1,
 		})
 		require.NoError(run.t, err)
 		workers.Go(func() {
 			random, content := rand.NewChaCha8([32]byte{byte(index)}), make([]byte, slowObjectSize)
 			for iteration := 0; clock.Sleep(schedule, copyInterval) == nil; iteration++ {
 				_, _ = random.Read(content)
-				reader := slowReader{faultRun: run, client: client, keyPrefix: fmt.Sprintf("slow/%d/%d/", index, iteration)}
+				reader := slowReader{
+					faultRun: run, client: client, keyPrefix: fmt.Sprintf("slow/%d/%d/", index, iteration),
+				}
 				startTime := time.Now()
 				err := reader.readSlowly(schedule, content)
-				readers.recordOutcome(workload.Refusal{Endpoint: endpoint, Operation: "slow read", Key: reader.keyPrefix, StartTime: startTime, EndTime: time.Now(), Err: err})
+				readers.recordOutcome(workload.Refusal{
+					Endpoint: endpoint, Operation: "slow read", Key: reader.keyPrefix, StartTime: startTime,
+					EndTime: time.Now(), Err: err,
+				})
 			}
 		})
 	}
@@ -91,7 +99,8 @@ type slowReader struct {
 	keyPrefix string
 }
 
-// readSlowly returns the error of a request, and fails the test on wrong bytes. It stalls until schedule ends at the latest.
+// readSlowly returns the error of a request, and fails the test on wrong bytes. It stalls until schedule ends at the
+// latest.
 func (reader slowReader) readSlowly(schedule context.Context, content []byte) (err error) {
 	ctx, small := reader.t.Context(), content[:40*kibibyte]
 	defer func() {
@@ -117,21 +126,25 @@ func (reader slowReader) readSlowly(schedule context.Context, content []byte) (e
 }
 
 func (reader slowReader) putContent(name string, content []byte) error {
-	_, err := reader.client.PutObject(reader.t.Context(), bucketName, reader.keyPrefix+name, bytes.NewReader(content), int64(len(content)), "", "",
+	_, err := reader.client.PutObject(reader.t.Context(), bucketName, reader.keyPrefix+name, bytes.NewReader(content),
+		int64(len(content)), "", "",
 		minio.PutObjectOptions{DisableContentSha256: true})
 	return err
 }
 
 func (reader slowReader) deleteKey(name string) error {
-	return reader.client.RemoveObject(reader.t.Context(), bucketName, reader.keyPrefix+name, minio.RemoveObjectOptions{})
+	return reader.client.RemoveObject(reader.t.Context(), bucketName, reader.keyPrefix+name,
+		minio.RemoveObjectOptions{})
 }
 
 func (reader slowReader) verifyCopy(expected []byte) error {
-	source, destination := minio.CopySrcOptions{Bucket: bucketName, Object: reader.keyPrefix + "source"}, minio.CopyDestOptions{Bucket: bucketName, Object: reader.keyPrefix + "copy"}
+	source := minio.CopySrcOptions{Bucket: bucketName, Object: reader.keyPrefix + "source"}
+	destination := minio.CopyDestOptions{Bucket: bucketName, Object: reader.keyPrefix + "copy"}
 	if _, err := reader.client.Client.CopyObject(reader.t.Context(), destination, source); err != nil {
 		return err
 	}
-	body, _, _, err := reader.client.GetObject(reader.t.Context(), bucketName, destination.Object, minio.GetObjectOptions{})
+	body, _, _, err := reader.client.GetObject(reader.t.Context(), bucketName, destination.Object,
+		minio.GetObjectOptions{})
 	if err != nil {
 		return err
 	}
@@ -143,7 +156,8 @@ func (reader slowReader) verifyCopy(expected []byte) error {
 func (reader slowReader) verifyBody(name string, body io.Reader, expected []byte) error {
 	received, err := io.ReadAll(body)
 	isCorrect := bytes.HasPrefix(expected, received) && (err != nil || len(received) == len(expected))
-	assert.True(reader.t, isCorrect, "wrong bytes in the %d that were received of key %s", len(received), reader.keyPrefix+name)
+	assert.True(reader.t, isCorrect, "wrong bytes in the %d that were received of key %s", len(received),
+		reader.keyPrefix+name)
 	return err
 }
 

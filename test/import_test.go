@@ -39,7 +39,9 @@ func (fixture importFixture) startProxy(t *testing.T, change func(*http.Response
 	require.NoError(t, err)
 	proxy := httputil.NewSingleHostReverseProxy(gateway)
 	proxy.ModifyResponse = change
-	proxy.ErrorHandler = func(writer http.ResponseWriter, _ *http.Request, _ error) { writer.WriteHeader(http.StatusBadGateway) }
+	proxy.ErrorHandler = func(writer http.ResponseWriter, _ *http.Request, _ error) {
+		writer.WriteHeader(http.StatusBadGateway)
+	}
 	server := httptest.NewServer(proxy)
 	t.Cleanup(server.Close)
 	return server.URL
@@ -79,7 +81,8 @@ func requireImportFailure(t *testing.T, command *exec.Cmd, expectedMessage strin
 
 // describeVersions returns all that a client sees of a bucket's versions, without the importer's code.
 func describeVersions(t *testing.T, client *minio.Core, bucket string) (descriptions [][]any) {
-	for entry := range client.ListObjectsIter(t.Context(), bucket, minio.ListObjectsOptions{WithVersions: true, Recursive: true}) {
+	for entry := range client.ListObjectsIter(t.Context(), bucket,
+		minio.ListObjectsOptions{WithVersions: true, Recursive: true}) {
 		require.NoError(t, entry.Err)
 		description := []any{
 			entry.Key,

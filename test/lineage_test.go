@@ -20,7 +20,9 @@ func (cluster *testCluster) replaceRootMembers(count int) {
 	for range count {
 		name := cluster.getStatus().Tablets[0].Leader
 		cluster.runAdminCommand("node", "drain", name)
-		waitUntil(cluster.t, name+" has left the root", func() bool { return !slices.Contains(cluster.getStatus().Tablets[0].Members, name) })
+		waitUntil(cluster.t, name+" has left the root", func() bool {
+			return !slices.Contains(cluster.getStatus().Tablets[0].Members, name)
+		})
 		cluster.runAdminCommand("node", "drain", "--cancel", name)
 	}
 }
@@ -28,12 +30,15 @@ func (cluster *testCluster) replaceRootMembers(count int) {
 // Every node must accept the deletions of the real cluster, whichever part of the lineage it has missed or forgotten.
 func TestLineageRefusesNoLegitimateLeader(t *testing.T) {
 	cluster := startCluster(t, "--tablets", "2", "--repair-delay", "1h")
-	control, objects := cluster.openProcessControl(), cluster.putObjects("objects/", slices.Repeat([]int64{mebibyte}, 16))
+	control := cluster.openProcessControl()
+	objects := cluster.putObjects("objects/", slices.Repeat([]int64{mebibyte}, 16))
 	cluster.runAdminCommand("gc", "--wait")
 	backupDirectory, oldDisk := filepath.Join(t.TempDir(), "backup"), filepath.Join(t.TempDir(), "disk")
 	cluster.runAdminCommand("metadata", "backup", backupDirectory)
 	nodes, rootMembers := cluster.readManifest().Nodes, cluster.getStatus().Tablets[0].Members
-	absent := nodes[slices.IndexFunc(nodes, func(node devcluster.Node) bool { return !slices.Contains(rootMembers, node.Name) })]
+	absent := nodes[slices.IndexFunc(nodes, func(node devcluster.Node) bool {
+		return !slices.Contains(rootMembers, node.Name)
+	})]
 	stale := cluster.getManifestNode(rootMembers[0])
 
 	require.NoError(t, control.KillNodes(absent.Name, stale.Name))
@@ -60,7 +65,8 @@ func TestLineageRefusesNoLegitimateLeader(t *testing.T) {
 	require.Empty(t, cluster.getStatus().Warnings)
 }
 
-// Five members and a storage node miss a change of the root's members, and three more members return with disks from before it.
+// Five members and a storage node miss a change of the root's members, and three more members return with disks from
+// before it.
 func TestEightFormerMembersFormNoSecondRoot(t *testing.T) {
 	const repairDelay = 3 * time.Second
 	c := startRoleCluster(t, 17, "1h")
@@ -71,14 +77,19 @@ func TestEightFormerMembersFormNoSecondRoot(t *testing.T) {
 	c.runAdminCommand("settings", "--repair-delay", repairDelay.String())
 	newMembers := c.waitForStatus("the root has replaced the absent members", func(status statusadmin.Status) bool {
 		root := status.Tablets[0]
-		return root.CurrentVoterCount == 12 && !slices.ContainsFunc(root.Members, func(name string) bool { return slices.Contains(absent, name) })
+		return root.CurrentVoterCount == 12 && !slices.ContainsFunc(root.Members, func(name string) bool {
+			return slices.Contains(absent, name)
+		})
 	}).Tablets[0].Members
 	waitUntil(t, "a storage node has stored the new members", func() bool {
 		content, _ := os.ReadFile(filepath.Join(c.getPath(c.storageNames[1], ""), "root-record"))
 		isListed := func(address string) bool { return strings.Contains(string(content), address) }
-		return slices.ContainsFunc(c.listAddresses(newMembers), isListed) && !slices.ContainsFunc(c.listAddresses(absent), isListed)
+		return slices.ContainsFunc(c.listAddresses(newMembers), isListed) &&
+			!slices.ContainsFunc(c.listAddresses(absent), isListed)
 	})
-	current := slices.DeleteFunc(slices.Clone(c.metadataNames), func(name string) bool { return slices.Contains(absent, name) })
+	current := slices.DeleteFunc(slices.Clone(c.metadataNames), func(name string) bool {
+		return slices.Contains(absent, name)
+	})
 	c.killAllNodes()
 	c.revertDisks(stale...)
 
@@ -91,7 +102,9 @@ func TestEightFormerMembersFormNoSecondRoot(t *testing.T) {
 		return time.Since(startedAt) > 3*repairDelay
 	})
 
-	c.startNodes(slices.Concat(c.gatewayNames, slices.DeleteFunc(current, func(name string) bool { return slices.Contains(stale, name) }))...)
+	c.startNodes(slices.Concat(c.gatewayNames, slices.DeleteFunc(current, func(name string) bool {
+		return slices.Contains(stale, name)
+	}))...)
 	c.waitUntilUp(c.listNames()...)
 	c.runAdminCommand("gc", "--wait")
 	require.NotContains(t, c.runAdminCommand("status"), "lineage")
@@ -103,12 +116,16 @@ func TestDeclaredLossNeedsNoMajorityOfWitnesses(t *testing.T) {
 	waitUntil(t, "the servers have stored their witnesses", func() bool {
 		return !slices.ContainsFunc(c.metadataNames, func(name string) bool {
 			content, _ := os.ReadFile(filepath.Join(c.getPath(name, ""), "root-record"))
-			return slices.ContainsFunc(c.listAddresses(c.storageNames), func(address string) bool { return !strings.Contains(string(content), address) })
+			return slices.ContainsFunc(c.listAddresses(c.storageNames), func(address string) bool {
+				return !strings.Contains(string(content), address)
+			})
 		})
 	})
 	c.killAllNodes()
 	c.startNodes(c.metadataNames[3:]...)
-	c.runAdminCommand(append([]string{"node", "declare-lost", "--risk-losing-writes"}, c.listAddresses(c.metadataNames[:3])...)...)
+	c.runAdminCommand(append([]string{
+		"node", "declare-lost", "--risk-losing-writes",
+	}, c.listAddresses(c.metadataNames[:3])...)...)
 }
 
 func TestColdStartAfterAllMetadataServersHaveChangedTheirAddress(t *testing.T) {
@@ -126,7 +143,8 @@ func TestColdStartAfterAllMetadataServersHaveChangedTheirAddress(t *testing.T) {
 	c.verifyObjects(append(objects, c.putObjects("late/", 1)...))
 }
 
-// prepareNineFormerMembers returns a stopped cluster, in which the servers former lack a change of the root's members that all storage nodes have stored.
+// prepareNineFormerMembers returns a stopped cluster, in which the servers former lack a change of the root's members
+// that all storage nodes have stored.
 func prepareNineFormerMembers(t *testing.T) (c *roleCluster, former []string) {
 	c = startRoleCluster(t, 17, "1h")
 	members := c.waitUntilUp().Tablets[0].Members
@@ -137,12 +155,16 @@ func prepareNineFormerMembers(t *testing.T) (c *roleCluster, former []string) {
 	c.runAdminCommand("settings", "--repair-delay", "3s")
 	c.waitForStatus("the root has replaced the absent members", func(status statusadmin.Status) bool {
 		root := status.Tablets[0]
-		return root.CurrentVoterCount == 12 && !slices.ContainsFunc(root.Members, func(name string) bool { return slices.Contains(absent, name) })
+		return root.CurrentVoterCount == 12 && !slices.ContainsFunc(root.Members, func(name string) bool {
+			return slices.Contains(absent, name)
+		})
 	})
 	waitUntil(t, "the storage nodes have stored the new members", func() bool {
 		return !slices.ContainsFunc(c.storageNames, func(name string) bool {
 			content, err := os.ReadFile(filepath.Join(c.getPath(name, ""), "root-record"))
-			return err != nil || slices.ContainsFunc(c.listAddresses(absent), func(address string) bool { return strings.Contains(string(content), address) })
+			return err != nil || slices.ContainsFunc(c.listAddresses(absent), func(address string) bool {
+				return strings.Contains(string(content), address)
+			})
 		})
 	})
 	c.runAdminCommand("settings", "--repair-delay", "7h")
@@ -162,7 +184,9 @@ func TestNineFormerMembersFormNoSecondRoot(t *testing.T) {
 
 	// A declaration ends the wait for silent witnesses, and one that runs still stops the former members.
 	c.startNodes(c.storageNames[0])
-	waitUntil(t, "the witness has answered", func() bool { return strings.Contains(c.readLog(former[0]), "only 10 of 28") })
+	waitUntil(t, "the witness has answered", func() bool {
+		return strings.Contains(c.readLog(former[0]), "only 10 of 28")
+	})
 	declaration := c.newAdminCommand("node", "declare-lost", "--risk-losing-writes", c.nodes[c.storageNames[1]].Address)
 	requireFailure(t, declaration, "the declaration has reached")
 	c.requireNoRootLeader(former, 5*time.Second)

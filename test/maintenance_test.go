@@ -14,11 +14,14 @@ import (
 
 // TestRollingRestartFailsNoRequest follows "Restart every node" in docs/guide/nodes.md, during a wave.
 func TestRollingRestartFailsNoRequest(t *testing.T) {
-	cluster := startFaultCluster(t, "--nodes", "16", "--gateways", "2", "--profile", "12+3", "--tablets", "2", "--conversion-cap", "0.05%")
-	objects, manifest := cluster.putObjects("objects/", slices.Repeat([]int64{6 * mebibyte}, 10)), cluster.readManifest()
-	traffic := cluster.newGatewayClient(startLoadBalancer(t, manifest.S3Endpoints)).StartTraffic(t.Context(), workload.TrafficOptions{
-		Seed: 1, WorkerCount: 4, MaxObjectSize: mebibyte, RequestInterval: 5 * pollInterval, StaticObjects: objects,
-	})
+	cluster := startFaultCluster(t, "--nodes", "16", "--gateways", "2", "--profile", "12+3", "--tablets", "2",
+		"--conversion-cap", "0.05%")
+	objects := cluster.putObjects("objects/", slices.Repeat([]int64{6 * mebibyte}, 10))
+	manifest := cluster.readManifest()
+	traffic := cluster.newGatewayClient(startLoadBalancer(t, manifest.S3Endpoints)).StartTraffic(t.Context(),
+		workload.TrafficOptions{
+			Seed: 1, WorkerCount: 4, MaxObjectSize: mebibyte, RequestInterval: 5 * pollInterval, StaticObjects: objects,
+		})
 	defer traffic.StopWorkers()
 	cluster.startSplit()
 	for index, node := range manifest.Nodes {

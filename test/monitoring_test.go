@@ -19,7 +19,8 @@ import (
 	"restripe/internal/devtools/workload"
 )
 
-// waitForOutage requires that status, its text and the metrics agree, and that `wait healthy` succeeds and prints the outage.
+// waitForOutage requires that status, its text and the metrics agree, and that `wait healthy` succeeds and prints the
+// outage.
 func (cluster *testCluster) waitForOutage(process dashboardProcess, expected string) {
 	waitUntil(cluster.t, "status reports the outage "+expected, func() bool {
 		return strings.Contains(strings.Join(cluster.getStatus().Outages, "\n"), expected)
@@ -32,7 +33,8 @@ func (cluster *testCluster) waitForOutage(process dashboardProcess, expected str
 }
 
 func TestStatusReportsDeadGatewaysAndFullCluster(t *testing.T) {
-	cluster := startCluster(t, "--nodes", "13", "--gateways", "1", "--tablets", "1", "--node-capacity", "24MiB", "--repair-delay", "2s")
+	cluster := startCluster(t, "--nodes", "13", "--gateways", "1", "--tablets", "1", "--node-capacity", "24MiB",
+		"--repair-delay", "2s")
 	process := cluster.startDashboard()
 	process.waitForMetrics("/metrics", "restripe_cluster_healthy 1\n", "restripe_cluster_outage 0\n")
 
@@ -44,7 +46,8 @@ func TestStatusReportsDeadGatewaysAndFullCluster(t *testing.T) {
 	writeCount := 0
 	waitUntil(t, "the cluster is full", func() bool {
 		writeCount++
-		err := cluster.client.PutObjects(t.Context(), workload.NewObjects(fmt.Sprint(writeCount, "/"), slices.Repeat([]int64{6 * mebibyte}, 4)))
+		err := cluster.client.PutObjects(t.Context(),
+			workload.NewObjects(fmt.Sprint(writeCount, "/"), slices.Repeat([]int64{6 * mebibyte}, 4)))
 		return err != nil && len(cluster.getStatus().Outages) > 0
 	})
 	cluster.waitForOutage(process, "writes are refused: a write needs 9 storage nodes with free space")
@@ -100,7 +103,8 @@ func startPrometheus(t *testing.T, path string, dashboard dashboardProcess) prom
 	for _, name := range []string{"prometheus.yml", "alerts.yml"} {
 		content, err := os.ReadFile("../deploy/prometheus/" + name)
 		require.NoError(t, err)
-		require.NoError(t, os.WriteFile(filepath.Join(directory, name), []byte(replacer.Replace(string(content))), 0o600))
+		require.NoError(t, os.WriteFile(filepath.Join(directory, name),
+			[]byte(replacer.Replace(string(content))), 0o600))
 	}
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "token"), []byte(dashboard.token), 0o600))
 	ports, err := devcluster.ReservePorts(1)
@@ -171,7 +175,8 @@ func TestLostTabletKeepsItsLastFiguresAndRaisesItsAlert(t *testing.T) {
 	prometheus.waitForAlert("RestripeTabletUnavailable")
 	prometheus.waitForAlert("RestripeOutage")
 	prometheus.waitForNoAlert("RestripeDataUnreadable")
-	prometheus.waitForQuery("restripe_stale_tablets == 1 and restripe_missing_tablets == 0 and restripe_stale_seconds > 3")
+	prometheus.waitForQuery(
+		"restripe_stale_tablets == 1 and restripe_missing_tablets == 0 and restripe_stale_seconds > 3")
 	require.Equal(t, fmt.Sprint(healthy.LogicalBytes), prometheus.waitForQuery("sum(restripe_logical_bytes)"))
 
 	// The next leader of the root has never had an answer from the tablet.
@@ -182,7 +187,8 @@ func TestLostTabletKeepsItsLastFiguresAndRaisesItsAlert(t *testing.T) {
 	require.Equal(t, statusadmin.HealthOutage, status.Health)
 	require.Equal(t, healthy.LogicalBytesByProfile, status.LogicalBytesByProfile)
 	require.Greater(t, status.StaleSeconds, 3.0)
-	require.Regexp(t, `Data: +12[.0]* MiB logical.*the figures of 1 tablet are up to \w+ old`, c.runAdminCommand("status"))
+	require.Regexp(t, `Data: +12[.0]* MiB logical.*the figures of 1 tablet are up to \w+ old`,
+		c.runAdminCommand("status"))
 	requireFailure(t, c.newAdminCommand("wait", "healthy", "--timeout", "1s"), "restripe: ")
 
 	c.startNodes(append(victims, leader)...)
@@ -194,7 +200,8 @@ func TestUnreadableDataRaisesAnAlertThatOutlastsFailedPolls(t *testing.T) {
 	c, prometheus, healthy := startMonitoredCluster(t)
 	c.killNodes(c.storageNames[:4]...)
 	prometheus.waitForAlert("RestripeDataUnreadable")
-	prometheus.waitForQuery(fmt.Sprint("restripe_stale_tablets == 0 and restripe_unreadable_bytes == ", healthy.LogicalBytes))
+	prometheus.waitForQuery(fmt.Sprint("restripe_stale_tablets == 0 and restripe_unreadable_bytes == ",
+		healthy.LogicalBytes))
 	prometheus.waitForNoAlert("RestripeTabletUnavailable")
 	const activationQuery = `ALERTS_FOR_STATE{alertname="RestripeNodesDown"}`
 	activatedAt := prometheus.waitForQuery(activationQuery)

@@ -36,7 +36,8 @@ func (cluster *testCluster) crashLeaders() {
 
 func TestDrainAndRebalanceDuringWaves(t *testing.T) {
 	// The caps are 2.5 MB/s per node.
-	cluster := startFaultCluster(t, "--profile", "12+3", "--chunk-size", "64KiB", "--tablets", "2", "--volume-size", "8MiB",
+	cluster := startFaultCluster(t, "--profile", "12+3", "--chunk-size", "64KiB", "--tablets", "2",
+		"--volume-size", "8MiB",
 		"--conversion-cap", "0.2%", "--repair-cap", "0.2%", "--repair-delay", "1h")
 	objects := cluster.putObjects("objects/", slices.Repeat([]int64{3 * mebibyte}, 32))
 	traffic := cluster.client.StartTraffic(t.Context(), workload.TrafficOptions{
@@ -63,8 +64,11 @@ func TestDrainAndRebalanceDuringWaves(t *testing.T) {
 	require.Equal(t, 18, getMapSize())
 	cluster.runAdminCommand("node", "remove", "n17")
 	require.Len(t, cluster.getStatus().Nodes, 17)
-	waitUntil(t, "the removed node exits and leaves the map", func() bool { return cluster.countRunningNodes() == 17 && getMapSize() == 17 })
-	requireExitCode(t, newCommand(t, []string{"RESTRIPE_LOG_LEVEL=error"}, executable, "server", "--config", removed.ConfigFile), 3, "has been removed")
+	waitUntil(t, "the removed node exits and leaves the map", func() bool {
+		return cluster.countRunningNodes() == 17 && getMapSize() == 17
+	})
+	requireExitCode(t, newCommand(t, []string{"RESTRIPE_LOG_LEVEL=error"}, executable, "server",
+		"--config", removed.ConfigFile), 3, "has been removed")
 	require.NoError(t, os.RemoveAll(removed.Directory))
 	requireSuccess(t, cluster.newDevCommand("start-node", "n17"))
 	waitUntil(t, "the new node joins", func() bool { return len(cluster.getStatus().Nodes) == 18 })
@@ -95,7 +99,8 @@ func TestDrainAndRebalanceDuringWaves(t *testing.T) {
 
 func TestMaintenancePostponesRepairUntilItExpires(t *testing.T) {
 	cluster := startCluster(t, "--profile", "12+3", "--tablets", "2", "--repair-delay", "1s")
-	objects, control := cluster.putObjects("objects/", slices.Repeat([]int64{2 * mebibyte}, 16)), cluster.openProcessControl()
+	objects := cluster.putObjects("objects/", slices.Repeat([]int64{2 * mebibyte}, 16))
+	control := cluster.openProcessControl()
 	require.Zero(t, runNodeCommand[nodeadmin.StopReport](cluster, "safe-to-stop --rack r4").MinFaultTolerance)
 	cluster.requireCommandFailure("node safe-to-stop n00 n01 n02", "no gateway would be left")
 	cluster.requireCommandFailure("node maintenance start --host 127.0.0.1", "would be unavailable")
@@ -116,13 +121,16 @@ func TestMaintenancePostponesRepairUntilItExpires(t *testing.T) {
 	commands.Wait()
 	require.Contains(t, failures, nil)
 	names := pairs[slices.Index(failures, nil)]
-	require.Len(t, slices.DeleteFunc(failures, func(err error) bool { return err == nil }), 2, "only one of the concurrent requests is granted")
+	require.Len(t, slices.DeleteFunc(failures, func(err error) bool {
+		return err == nil
+	}), 2, "only one of the concurrent requests is granted")
 	for _, tablet := range cluster.getStatus().Tablets {
 		require.NotContains(t, names, tablet.Leader)
 	}
 	before := cluster.getNodeEntry(names[0])
 	objects = append(objects, cluster.putObjects("later/", slices.Repeat([]int64{2 * mebibyte}, 16))...)
-	require.Equal(t, before.StoredBytes, cluster.getNodeEntry(names[0]).StoredBytes, "a node in maintenance gets no writes")
+	require.Equal(t, before.StoredBytes, cluster.getNodeEntry(names[0]).StoredBytes,
+		"a node in maintenance gets no writes")
 
 	// The second node returns to service while it is down. Its repair shows that the repair delay has passed.
 	require.NoError(t, control.KillNodes(names...))
@@ -155,17 +163,22 @@ func TestReplacedNodeLeavesTheMapAndItsDiskMayReturn(t *testing.T) {
 			require.NoError(t, os.Rename(directory, savedDirectory))
 		}
 		requireSuccess(t, cluster.newDevCommand("start-node", "n14"))
-		waitUntil(t, "the disk has the name", func() bool { return (cluster.getNodeEntry("n14").ID == oldID) == isOldDisk })
+		waitUntil(t, "the disk has the name", func() bool {
+			return (cluster.getNodeEntry("n14").ID == oldID) == isOldDisk
+		})
 		cluster.waitUntilHealthy()
 		waitUntil(t, "the replaced node leaves the map", func() bool { return getMapSize() == 15 })
 		if isOldDisk {
-			waitUntil(t, "the disk that has returned with its data is no failure", func() bool { return cluster.listCohorts()[0].Own.FailureCount == 0 })
+			waitUntil(t, "the disk that has returned with its data is no failure", func() bool {
+				return cluster.listCohorts()[0].Own.FailureCount == 0
+			})
 		} else {
 			require.EqualValues(t, 1, cluster.listCohorts()[0].Own.FailureCount)
 		}
 	}
 	cluster.runAdminCommand("gc", "--wait", "--no-pack")
-	require.Len(t, snapshotShards(t, []devcluster.Node{cluster.getManifestNode("n14")}), cluster.getNodeEntry("n14").ShardCount)
+	require.Len(t, snapshotShards(t, []devcluster.Node{cluster.getManifestNode("n14")}),
+		cluster.getNodeEntry("n14").ShardCount)
 	cluster.verifyObjects(objects)
 }
 
@@ -190,11 +203,16 @@ func TestVolumesOpenAfterLossOfBothLeadersAndOneMoreNode(t *testing.T) {
 }
 
 func TestDamagedObjectsAreListedAndLocated(t *testing.T) {
-	cluster := startCluster(t, "--nodes", "16", "--racks", "16", "--profile", "12+3", "--tablets", "2", "--chunk-size", "4KiB", "--repair-delay", "1h")
-	objects, control := cluster.putObjects("objects/", append([]int64{4 * mebibyte}, slices.Repeat([]int64{48 * kibibyte}, 9)...)), cluster.openProcessControl()
+	cluster := startCluster(t, "--nodes", "16", "--racks", "16", "--profile", "12+3", "--tablets", "2",
+		"--chunk-size", "4KiB", "--repair-delay", "1h")
+	objects := cluster.putObjects("objects/",
+		append([]int64{4 * mebibyte}, slices.Repeat([]int64{48 * kibibyte}, 9)...))
+	control := cluster.openProcessControl()
 	listDamage := func(flags ...string) (damaged []dataadmin.ObjectHealth) {
 		for cursor, more := "", true; more; more = cursor != "" {
-			output := cluster.runAdminCommand(append([]string{"object", "damaged", "--json", "--limit", "3", "--cursor", cursor}, flags...)...)
+			output := cluster.runAdminCommand(append([]string{
+				"object", "damaged", "--json", "--limit", "3", "--cursor", cursor,
+			}, flags...)...)
 			page := decodeJSON[dataadmin.DamageReport](t, output)
 			require.LessOrEqual(t, len(page.Objects), 3)
 			damaged, cursor = append(damaged, page.Objects...), page.NextCursor
@@ -204,7 +222,8 @@ func TestDamagedObjectsAreListedAndLocated(t *testing.T) {
 	requireDamage := func(minConditions []string, flags ...string) {
 		var expected []dataadmin.ObjectHealth
 		for _, object := range objects {
-			if health := cluster.locateObject(object.Key).ObjectHealth; slices.Contains(minConditions, health.Condition) {
+			if health := cluster.locateObject(object.Key).ObjectHealth; slices.Contains(minConditions,
+				health.Condition) {
 				expected = append(expected, health)
 			}
 		}
@@ -212,7 +231,8 @@ func TestDamagedObjectsAreListedAndLocated(t *testing.T) {
 		require.ElementsMatch(t, expected, listDamage(flags...))
 	}
 	require.Empty(t, listDamage())
-	cluster.requireCommandFailure("object locate "+bucketName+" "+objects[0].Key+" --version "+strings.Repeat("0", 32), "does not exist")
+	cluster.requireCommandFailure("object locate "+bucketName+" "+objects[0].Key+" --version "+strings.Repeat("0", 32),
+		"does not exist")
 	cluster.requireCommandFailure("object locate "+bucketName+" missing", `key "missing" does not exist`)
 	cluster.requireCommandFailure("object damaged --cursor zz", "invalid cursor")
 	require.Len(t, cluster.locateObject(objects[0].Key).Rows, 86)
@@ -223,9 +243,12 @@ func TestDamagedObjectsAreListedAndLocated(t *testing.T) {
 	for _, chunk := range cluster.locateObject(objects[1].Key).Rows[0].Chunks {
 		require.FileExists(t, findShardFile(t, cluster.getManifestNode(chunk.Node), chunk.Shard))
 		extended := append(slices.Clip(names), chunk.Node)
-		if len(names) < 4 && cluster.getManifestNode(chunk.Node).S3Address == "" && !slices.ContainsFunc(tablets, func(tablet statusadmin.TabletStatus) bool {
-			return 2*len(slices.DeleteFunc(slices.Clone(extended), func(name string) bool { return !slices.Contains(tablet.Members, name) })) >= len(tablet.Members)
-		}) {
+		if len(names) < 4 && cluster.getManifestNode(chunk.Node).S3Address == "" &&
+			!slices.ContainsFunc(tablets, func(tablet statusadmin.TabletStatus) bool {
+				return 2*len(slices.DeleteFunc(slices.Clone(extended), func(name string) bool {
+					return !slices.Contains(tablet.Members, name)
+				})) >= len(tablet.Members)
+			}) {
 			names = extended
 		}
 	}
@@ -255,7 +278,8 @@ func findShardFile(t *testing.T, node devcluster.Node, shardName string) string 
 
 // startUnevenCluster has 12+3 volumes on 15 nodes, and the empty node n15.
 func startUnevenCluster(t *testing.T) (*testCluster, []workload.Object) {
-	cluster := startCluster(t, "--nodes", "16", "--racks", "16", "--profile", "12+3", "--chunk-size", "64KiB", "--tablets", "1",
+	cluster := startCluster(t, "--nodes", "16", "--racks", "16", "--profile", "12+3", "--chunk-size", "64KiB",
+		"--tablets", "1",
 		"--conversion-cap", "0.02%", "--repair-delay", "1h")
 	cluster.runAdminCommand("node", "drain", "n15", "--wait")
 	objects := cluster.putObjects("objects/", slices.Repeat([]int64{6 * mebibyte}, 12))
@@ -332,7 +356,9 @@ func TestDeadNodeIsNotRemovedWhileOtherHoldersAreSilent(t *testing.T) {
 	cluster.requireCommandFailure("node remove --dead "+stopped, "cannot be decoded")
 	require.NoError(t, control.KillNodes(silent...))
 	requireSuccess(t, cluster.newDevCommand("start-node", stopped))
-	waitUntil(t, "the object is readable", func() bool { return cluster.client.VerifyObjects(t.Context(), objects) == nil })
+	waitUntil(t, "the object is readable", func() bool {
+		return cluster.client.VerifyObjects(t.Context(), objects) == nil
+	})
 }
 
 func TestGatewayRefusesRequestsOnceItsRemovalHasReturned(t *testing.T) {

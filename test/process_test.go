@@ -35,7 +35,8 @@ func (c *roleCluster) moveToLimitedInodes(name string) string {
 	directory := c.getPath(name, "")
 	c.killNodes(name)
 	requireSuccess(c.t, newCommand(c.t, nil, "cp", "-a", directory, directory+".copy"))
-	c.startNodeProcess(name, exec.Command("unshare", "--map-root-user", "--mount", "sh", "-c", script, executable, directory))
+	c.startNodeProcess(name,
+		exec.Command("unshare", "--map-root-user", "--mount", "sh", "-c", script, executable, directory))
 	return fmt.Sprintf("/proc/%d/root%s", c.processes[name].Process.Pid, directory)
 }
 
@@ -60,7 +61,9 @@ func TestLackOfInodesIsReportedUntilItEnds(t *testing.T) {
 	for _, directory := range directories {
 		exhaustInodes(t, filepath.Join(directory, "other-files"))
 	}
-	status := c.waitForStatus("both disks are full", func(status statusadmin.Status) bool { return len(status.Outages) == 3 })
+	status := c.waitForStatus("both disks are full", func(status statusadmin.Status) bool {
+		return len(status.Outages) == 3
+	})
 	require.Regexp(t, "writes are refused: a write needs 9 storage nodes.*tablet 1 refuses writes", status.Outages)
 	require.Regexp(t, "the shard disk of node "+storageName+" refuses writes[^:]*: .* inodes", status.Warnings)
 	require.Regexp(t, "the metadata disk of node "+metadataName+" refuses writes[^:]*: .* inodes", status.Warnings)
@@ -114,7 +117,9 @@ func TestIdleClientsDoNotExhaustGatewayDescriptors(t *testing.T) {
 	objects := cluster.putObjects("objects/", []int64{1})
 	nodes := cluster.readManifest().Nodes
 	gateway := nodes[slices.IndexFunc(nodes, func(node devcluster.Node) bool { return node.S3Address != "" })]
-	require.NoError(t, unix.Prlimit(gateway.PID, unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: descriptorLimit, Max: descriptorLimit}, nil))
+	require.NoError(t, unix.Prlimit(gateway.PID, unix.RLIMIT_NOFILE, &unix.Rlimit{
+		Cur: descriptorLimit, Max: descriptorLimit,
+	}, nil))
 	var violation error
 	for index := 0; index <= descriptorLimit && violation == nil; index++ {
 		ctx, cancel := context.WithTimeout(t.Context(), requestTimeout)

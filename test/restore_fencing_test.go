@@ -25,7 +25,9 @@ func TestServersThatMissedARestoreStop(t *testing.T) {
 	restored, former := slices.Concat(c.metadataNames[:1], c.gatewayNames), c.metadataNames[1:]
 	c.killNodes(restored...)
 	c.waitForStatus("the other servers lead", func(status statusadmin.Status) bool {
-		return !slices.ContainsFunc(status.Tablets, func(entry statusadmin.TabletStatus) bool { return !slices.Contains(former, entry.Leader) })
+		return !slices.ContainsFunc(status.Tablets, func(entry statusadmin.TabletStatus) bool {
+			return !slices.Contains(former, entry.Leader)
+		})
 	})
 	c.sendSignal(syscall.SIGSTOP, former...)
 	for _, name := range restored {
@@ -49,10 +51,13 @@ func TestServersThatMissedARestoreStop(t *testing.T) {
 	// Only the storage nodes can now tell them.
 	c.killNodes(restored...)
 	for _, name := range former {
-		requireFailure(t, newCommand(t, nil, executable, "server", "--config", c.getPath(name, ".yaml")), "are of restore epoch 0, and the cluster is in epoch 1")
+		requireFailure(t, newCommand(t, nil, executable, "server", "--config", c.getPath(name, ".yaml")),
+			"are of restore epoch 0, and the cluster is in epoch 1")
 	}
 	c.startNodes(restored...)
-	waitUntil(t, "the restored cluster serves", func() bool { return c.client.VerifyObjects(t.Context(), objects) == nil })
+	waitUntil(t, "the restored cluster serves", func() bool {
+		return c.client.VerifyObjects(t.Context(), objects) == nil
+	})
 }
 
 func TestServerThatMissedARestoreStopsAfterLateAnswersOfItsWitnesses(t *testing.T) {
@@ -68,12 +73,16 @@ func TestServerThatMissedARestoreStopsAfterLateAnswersOfItsWitnesses(t *testing.
 	c.setAdminSeeds(restored)
 	c.startNodes(restored)
 	c.runAdminCommand("metadata", "restore", backupDirectory, "--risk-losing-writes")
-	c.waitForStatus("the restored root has probed the storage nodes", func(status statusadmin.Status) bool { return len(status.Problems) == 0 })
+	c.waitForStatus("the restored root has probed the storage nodes", func(status statusadmin.Status) bool {
+		return len(status.Problems) == 0
+	})
 	c.killNodes(restored)
 
 	c.sendSignal(syscall.SIGSTOP, c.storageNames...)
 	c.startNodes(former)
-	waitUntil(t, "the server runs without its witnesses", func() bool { return strings.Contains(c.readLog(former), "witnesses answer") })
+	waitUntil(t, "the server runs without its witnesses", func() bool {
+		return strings.Contains(c.readLog(former), "witnesses answer")
+	})
 	c.sendSignal(syscall.SIGCONT, c.storageNames...)
 	waitUntil(t, "the server exits", func() bool {
 		return strings.Contains(c.readLog(former), "are of restore epoch 0, and the cluster is in epoch 1")
@@ -106,7 +115,9 @@ func TestFormerMembersFormNoSecondRootAmongUnawareWitnesses(t *testing.T) {
 	c.runAdminCommand("settings", "--repair-delay", "3s")
 	c.waitForStatus("the root has replaced the absent members", func(status statusadmin.Status) bool {
 		root := status.Tablets[0]
-		return root.CurrentVoterCount == 12 && !slices.ContainsFunc(root.Members, func(name string) bool { return slices.Contains(absent, name) })
+		return root.CurrentVoterCount == 12 && !slices.ContainsFunc(root.Members, func(name string) bool {
+			return slices.Contains(absent, name)
+		})
 	})
 	c.killAllNodes()
 	c.revertDisks(stale...)
@@ -118,8 +129,9 @@ func TestFormerMembersFormNoSecondRootAmongUnawareWitnesses(t *testing.T) {
 	}
 }
 
-// startFormerCluster restores a cluster without missedNodeCount storage nodes, and deletes the returned objects. Then only
-// those nodes run, with the metadata servers and gateways from before the restore. The cluster also has objects of otherSizes.
+// startFormerCluster restores a cluster without missedNodeCount storage nodes, and deletes the returned objects. Then
+// only those nodes run, with the metadata servers and gateways from before the restore. The cluster also has objects of
+// otherSizes.
 func startFormerCluster(t *testing.T, missedNodeCount int, otherSizes ...int64) (*roleCluster, []workload.Object) {
 	c := startRoleCluster(t, 1, "1h")
 	// An empty object needs no storage node.
@@ -184,7 +196,9 @@ func TestRestoreEpochOfAnEarlierClusterStopsNoNode(t *testing.T) {
 
 	c.initializeAgain("1h", storageNode, gateway)
 	c.startNodes(storageNode)
-	waitUntil(t, "the earlier cluster's storage node is refused", func() bool { return strings.Contains(c.readLog(storageNode), "before the latest init") })
+	waitUntil(t, "the earlier cluster's storage node is refused", func() bool {
+		return strings.Contains(c.readLog(storageNode), "before the latest init")
+	})
 	c.startNodes(gateway)
 	waitUntil(t, "the earlier cluster's gateway has registered", func() bool {
 		for _, name := range servers {

@@ -22,7 +22,8 @@ func TestAdviceRetunesOnlyItsCohort(t *testing.T) {
 	require.Contains(t, cluster.runAdminCommand("advise"), "too little data")
 
 	files := writeSyntheticDriveStats(t)
-	requireFailure(t, cluster.newAdminCommand("cohort", "import", "--model", "YOUNG=c9", files), `cohort "c9" does not exist`)
+	requireFailure(t, cluster.newAdminCommand("cohort", "import", "--model", "YOUNG=c9", files),
+		`cohort "c9" does not exist`)
 	requireFailure(t, cluster.newAdminCommand("cohort", "import", "--model", "OLD=c0", files), `["AGING" "YOUNG"]`)
 	for range 2 {
 		cluster.runAdminCommand("cohort", "import", "--model", "young=c0", "--model", "AGING=c1", files, files)
@@ -37,14 +38,18 @@ func TestAdviceRetunesOnlyItsCohort(t *testing.T) {
 	require.Equal(t, map[string]int64{"12+3": before[0].LogicalBytes}, cluster.listCohorts()[0].LogicalBytesByProfile)
 
 	cluster.runAdminCommand("cohort", "import", "--replace", "--model", "AGING=c0", files)
-	plan := decodeJSON[waveadmin.ConversionReport](t, cluster.runAdminCommand("convert", "--to", "6+3", "--cohort", "c0", "--dry-run", "--json"))
-	require.Equal(t, []int64{before[0].LogicalBytes, before[0].LogicalBytes / 4}, []int64{plan.LogicalBytes, plan.StoredBytesChange})
+	plan := decodeJSON[waveadmin.ConversionReport](t,
+		cluster.runAdminCommand("convert", "--to", "6+3", "--cohort", "c0", "--dry-run", "--json"))
+	require.Equal(t, []int64{before[0].LogicalBytes, before[0].LogicalBytes / 4}, []int64{
+		plan.LogicalBytes, plan.StoredBytesChange,
+	})
 	require.Equal(t, erasure.AccessBound{DiskRead: 9, DiskWrite: 6}, plan.RowCosts[0].Bound)
 	require.Contains(t, cluster.runAdminCommand("advise", "--cohort", "c0"), "convert from 12+3 to 6+3")
 	cluster.runAdminCommand("settings", "--apply-advice")
 	waitUntil(t, "the advice is applied", func() bool {
 		status := cluster.getStatus()
-		return status.Conversion.WaveID > report.Conversion.WaveID && status.Conversion.State == waveadmin.ConversionFinished
+		return status.Conversion.WaveID > report.Conversion.WaveID &&
+			status.Conversion.State == waveadmin.ConversionFinished
 	})
 	require.Equal(t, before[0].CohortBytes, cluster.listCohorts()[0].CohortBytes)
 	require.Equal(t, otherShards, snapshotShards(t, otherNodes))
@@ -60,7 +65,9 @@ func TestFailuresAndRepairsAreRecordedDurably(t *testing.T) {
 	require.Zero(t, cluster.listCohorts()[0].Own.FailureCount)
 
 	nodes := cluster.readManifest().Nodes
-	require.NoError(t, os.RemoveAll(nodes[slices.IndexFunc(nodes, func(node devcluster.Node) bool { return node.Name == names[0] })].Directory))
+	require.NoError(t, os.RemoveAll(nodes[slices.IndexFunc(nodes, func(node devcluster.Node) bool {
+		return node.Name == names[0]
+	})].Directory))
 	cluster.restartNodes(names)
 	cluster.runAdminCommand("node", "drain", "n17", "--wait")
 	cluster.runAdminCommand("node", "remove", "n17")
@@ -80,12 +87,15 @@ func TestFailuresAndRepairsAreRecordedDurably(t *testing.T) {
 }
 
 func TestCapChangesDuringWave(t *testing.T) {
-	cluster := startCluster(t, "--profile", "12+3", "--tablets", "1", "--link-bandwidth", "100Mbit", "--conversion-cap", "0.5%")
+	cluster := startCluster(t, "--profile", "12+3", "--tablets", "1", "--link-bandwidth", "100Mbit",
+		"--conversion-cap", "0.5%")
 	objects := cluster.putObjects("rows/", slices.Repeat([]int64{12 * mebibyte}, 8))
 	lowerBound := cluster.runConversion("6+3", "--dry-run").DurationSeconds
 	require.Greater(t, lowerBound, 50.0)
 	started := cluster.runConversion("6+3")
-	waitUntil(t, "the wave moves bytes", func() bool { return cluster.getStatus().Conversion.Measured.NetworkBytes > 0 })
+	waitUntil(t, "the wave moves bytes", func() bool {
+		return cluster.getStatus().Conversion.Measured.NetworkBytes > 0
+	})
 	cluster.runAdminCommand("settings", "--conversion-cap", "90%")
 	report := cluster.convertAndWait("6+3")
 	require.Equal(t, started.WaveID, report.WaveID)
@@ -101,7 +111,8 @@ func TestOtherProfilesConvertInAnyOrder(t *testing.T) {
 			checkProfileSequence(t, cluster, "4+3", "12+2", "3+3", "4+1", "6+3", "12+3", "4+3")
 		})
 		t.Run("24 slots", func(t *testing.T) {
-			cluster := startCluster(t, "--parity-basis", string(basis), "--tablets", "1", "--data-slots", "24", "--parity-slots", "4", "--nodes", "28", "--racks", "14")
+			cluster := startCluster(t, "--parity-basis", string(basis), "--tablets", "1", "--data-slots", "24",
+				"--parity-slots", "4", "--nodes", "28", "--racks", "14")
 			requireFailure(t, cluster.newAdminCommand("convert", "--all", "--to", "24+4"), "is not MDS")
 			requireFailure(t, cluster.newAdminCommand("convert", "--all", "--to", "5+3"), "must divide")
 			checkProfileSequence(t, cluster, "24+3", "24+2", "8+3", "12+4")
@@ -132,9 +143,12 @@ func checkProfileSequence(t *testing.T, cluster *testCluster, profiles ...string
 		require.Zero(t, plan.ForcedMoveBytes, profile)
 		measured, minimum := report.Measured, report.Minimum
 		for name, pair := range map[string][2]int64{
-			"read": {measured.DiskReadBytes, minimum.DiskReadBytes}, "write": {measured.DiskWriteBytes, minimum.DiskWriteBytes}, "network": {measured.NetworkBytes, minimum.NetworkBytes},
+			"read": {measured.DiskReadBytes, minimum.DiskReadBytes}, "write": {
+				measured.DiskWriteBytes, minimum.DiskWriteBytes,
+			}, "network": {measured.NetworkBytes, minimum.NetworkBytes},
 		} {
-			assertInRange(t, profile+" "+name, pair[0], pair[1], int64(costBoundFactor*float64(pair[1]))+int64(plan.RemainingVolumeCount)*volumeOverheadBytes)
+			assertInRange(t, profile+" "+name, pair[0], pair[1],
+				int64(costBoundFactor*float64(pair[1]))+int64(plan.RemainingVolumeCount)*volumeOverheadBytes)
 		}
 		require.Equal(t, map[string]int64{profile: sumSizes(objects)}, cluster.getStatus().LogicalBytesByProfile)
 	}

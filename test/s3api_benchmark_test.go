@@ -38,19 +38,24 @@ func BenchmarkOperations(b *testing.B) {
 		run   func(operationBench)
 	}{
 		{"PutObject", byteCounts, benchPut}, {"GetObject", byteCounts, benchGet}, {"HeadObject", byteCounts, benchHead},
-		{"CopyObject", byteCounts, benchCopy("copy")}, {"CopyOntoItself", byteCounts, benchCopy("key")}, {"DeleteObject", byteCounts, benchDelete},
+		{"CopyObject", byteCounts, benchCopy("copy")}, {"CopyOntoItself", byteCounts, benchCopy("key")},
+		{"DeleteObject", byteCounts, benchDelete},
 		{"PutObjectTagging", byteCounts, benchTagging}, {"PutObjectRetention", byteCounts, benchRetention},
 		{"UploadPart", byteCounts, benchUploadPart}, {"UploadPartCopy", byteCounts, benchCopyPart},
 		{"CompleteMultipartUpload", partCounts, benchComplete}, {"GetObjectAttributes", partCounts, benchAttributes},
-		{"AbortMultipartUpload", entryCounts, benchAbort}, {"ListParts", entryCounts, benchListParts}, {"ListMultipartUploads", entryCounts, benchListUploads},
-		{"ListObjectsV2", entryCounts, benchList(false)}, {"ListObjectVersions", entryCounts, benchList(true)}, {"DeleteObjects", entryCounts, benchDeleteMany},
+		{"AbortMultipartUpload", entryCounts, benchAbort}, {"ListParts", entryCounts, benchListParts},
+		{"ListMultipartUploads", entryCounts, benchListUploads},
+		{"ListObjectsV2", entryCounts, benchList(false)}, {"ListObjectVersions", entryCounts, benchList(true)},
+		{"DeleteObjects", entryCounts, benchDeleteMany},
 		{"CreateAndDeleteBucket", []int{1}, benchBucket}, {"ListBuckets", entryCounts, benchListBuckets},
 	} {
 		for _, size := range operation.sizes {
 			b.Run(fmt.Sprint(operation.name, "/", size), func(b *testing.B) {
 				bucketCount++
 				bench := operationBench{b, client, b.Context(), fmt.Sprintf("bucket-%d", bucketCount), size}
-				require.NoError(b, client.MakeBucket(bench.ctx, bench.bucket, minio.MakeBucketOptions{ObjectLocking: operation.name == "PutObjectRetention"}))
+				require.NoError(b, client.MakeBucket(bench.ctx, bench.bucket, minio.MakeBucketOptions{
+					ObjectLocking: operation.name == "PutObjectRetention",
+				}))
 				operation.run(bench)
 			})
 		}
@@ -66,13 +71,15 @@ func startBenchmarkCluster(b *testing.B) *minio.Core {
 		options.BasePort = ports.BasePort
 		return nil
 	}
-	cluster, err := devcluster.StartCluster(b.Context(), b.TempDir(), change, devcluster.Launcher{Executable: executable})
+	cluster, err := devcluster.StartCluster(b.Context(), b.TempDir(), change,
+		devcluster.Launcher{Executable: executable})
 	require.NoError(b, err)
 	b.Cleanup(func() { require.NoError(b, cluster.StopCluster(context.Background())) })
 	manifest, err := cluster.ReadManifest()
 	require.NoError(b, err)
 	client, err := minio.NewCore(strings.TrimPrefix(manifest.S3Endpoints[0], "http://"), &minio.Options{
-		Creds: credentials.NewStaticV4(manifest.AccessKey, manifest.SecretKey, ""), Region: "us-east-1", BucketLookup: minio.BucketLookupPath,
+		Creds: credentials.NewStaticV4(manifest.AccessKey, manifest.SecretKey, ""), Region: "us-east-1",
+		BucketLookup: minio.BucketLookupPath,
 	})
 	require.NoError(b, err)
 	return client
@@ -103,7 +110,8 @@ func (bench operationBench) runForEachEntry(create func(number int) error) {
 func discardResult[Result any](_ Result, err error) error { return err }
 
 func (bench operationBench) putBytes(key string, data []byte) error {
-	return discardResult(bench.client.PutObject(bench.ctx, bench.bucket, key, bytes.NewReader(data), int64(len(data)), "", "",
+	return discardResult(bench.client.PutObject(bench.ctx, bench.bucket, key, bytes.NewReader(data),
+		int64(len(data)), "", "",
 		minio.PutObjectOptions{DisableContentSha256: true}))
 }
 
@@ -116,7 +124,8 @@ func (bench operationBench) createEmptyObjects() {
 }
 
 func (bench operationBench) putPart(uploadID string, number int, data []byte) (minio.ObjectPart, error) {
-	return bench.client.PutObjectPart(bench.ctx, bench.bucket, "key", uploadID, number, bytes.NewReader(data), int64(len(data)),
+	return bench.client.PutObjectPart(bench.ctx, bench.bucket, "key", uploadID, number, bytes.NewReader(data),
+		int64(len(data)),
 		minio.PutObjectPartOptions{DisableContentSha256: true})
 }
 
@@ -138,7 +147,8 @@ func (bench operationBench) createParts(partSize int) (uploadID string, parts []
 }
 
 func (bench operationBench) completeUpload(uploadID string, parts []minio.CompletePart) error {
-	return discardResult(bench.client.CompleteMultipartUpload(bench.ctx, bench.bucket, "key", uploadID, parts, minio.PutObjectOptions{}))
+	return discardResult(bench.client.CompleteMultipartUpload(bench.ctx, bench.bucket, "key", uploadID, parts,
+		minio.PutObjectOptions{}))
 }
 
 func benchPut(bench operationBench) {
@@ -170,7 +180,9 @@ func benchCopy(targetKey string) func(operationBench) {
 		bench.createObject()
 		bench.timeRequests(nil, func() error {
 			return discardResult(bench.client.Client.CopyObject(bench.ctx,
-				minio.CopyDestOptions{Bucket: bench.bucket, Object: targetKey, ReplaceMetadata: true}, minio.CopySrcOptions{Bucket: bench.bucket, Object: "key"}))
+				minio.CopyDestOptions{
+					Bucket: bench.bucket, Object: targetKey, ReplaceMetadata: true,
+				}, minio.CopySrcOptions{Bucket: bench.bucket, Object: "key"}))
 		})
 	}
 }
@@ -194,7 +206,9 @@ func benchRetention(bench operationBench) {
 	bench.createObject()
 	bench.timeRequests(nil, func() error {
 		return bench.client.PutObjectRetention(bench.ctx, bench.bucket, "key",
-			minio.PutObjectRetentionOptions{Mode: new(minio.Compliance), RetainUntilDate: new(time.Now().Add(time.Hour))})
+			minio.PutObjectRetentionOptions{
+				Mode: new(minio.Compliance), RetainUntilDate: new(time.Now().Add(time.Hour)),
+			})
 	})
 }
 
@@ -207,20 +221,24 @@ func benchCopyPart(bench operationBench) {
 	bench.createObject()
 	uploadID := bench.createUpload()
 	bench.timeRequests(nil, func() error {
-		return discardResult(bench.client.CopyObjectPart(bench.ctx, bench.bucket, "key", bench.bucket, "key", uploadID, 1, 0, int64(bench.size), nil))
+		return discardResult(bench.client.CopyObjectPart(bench.ctx, bench.bucket, "key", bench.bucket, "key", uploadID,
+			1, 0, int64(bench.size), nil))
 	})
 }
 
 func benchComplete(bench operationBench) {
 	var uploadID string
 	var parts []minio.CompletePart
-	bench.timeRequests(func() { uploadID, parts = bench.createParts(minPartSize) }, func() error { return bench.completeUpload(uploadID, parts) })
+	bench.timeRequests(func() { uploadID, parts = bench.createParts(minPartSize) }, func() error {
+		return bench.completeUpload(uploadID, parts)
+	})
 }
 
 func benchAttributes(bench operationBench) {
 	require.NoError(bench, bench.completeUpload(bench.createParts(minPartSize)))
 	bench.timeRequests(nil, func() error {
-		return discardResult(bench.client.GetObjectAttributes(bench.ctx, bench.bucket, "key", minio.ObjectAttributesOptions{}))
+		return discardResult(bench.client.GetObjectAttributes(bench.ctx, bench.bucket, "key",
+			minio.ObjectAttributesOptions{}))
 	})
 }
 
@@ -240,7 +258,8 @@ func benchListParts(bench operationBench) {
 
 func benchListUploads(bench operationBench) {
 	bench.runForEachEntry(func(number int) error {
-		return discardResult(bench.client.NewMultipartUpload(bench.ctx, bench.bucket, fmt.Sprint(number), minio.PutObjectOptions{}))
+		return discardResult(bench.client.NewMultipartUpload(bench.ctx, bench.bucket, fmt.Sprint(number),
+			minio.PutObjectOptions{}))
 	})
 	bench.timeRequests(nil, func() error {
 		return discardResult(bench.client.ListMultipartUploads(bench.ctx, bench.bucket, "", "", "", "", bench.size))
@@ -251,7 +270,9 @@ func benchList(withVersions bool) func(operationBench) {
 	return func(bench operationBench) {
 		bench.createEmptyObjects()
 		bench.timeRequests(nil, func() (err error) {
-			for entry := range bench.client.ListObjectsIter(bench.ctx, bench.bucket, minio.ListObjectsOptions{Recursive: true, WithVersions: withVersions}) {
+			for entry := range bench.client.ListObjectsIter(bench.ctx, bench.bucket, minio.ListObjectsOptions{
+				Recursive: true, WithVersions: withVersions,
+			}) {
 				err = entry.Err
 			}
 			return err

@@ -46,14 +46,17 @@ func (cluster *testCluster) createS3Bucket(t *testing.T) s3Bucket {
 		BucketLookup: minio.BucketLookupDNS, Transport: transport, TrailingHeaders: true,
 	})
 	require.NoError(t, err)
-	bucket := s3Bucket{client, t, strings.ToLower(strings.ReplaceAll(t.Name(), "/", "-")), &http.Client{Transport: transport}}
+	bucket := s3Bucket{
+		client, t, strings.ToLower(strings.ReplaceAll(t.Name(), "/", "-")), &http.Client{Transport: transport},
+	}
 	require.NoError(t, client.MakeBucket(t.Context(), bucket.name, minio.MakeBucketOptions{}))
 	return bucket
 }
 
 func (bucket s3Bucket) putBytes(key string, data []byte, options minio.PutObjectOptions) minio.UploadInfo {
 	options.PartSize = minPartSize
-	upload, err := bucket.PutObject(bucket.t.Context(), bucket.name, key, bytes.NewReader(data), int64(len(data)), options)
+	upload, err := bucket.PutObject(bucket.t.Context(), bucket.name, key, bytes.NewReader(data),
+		int64(len(data)), options)
 	require.NoError(bucket.t, err)
 	return upload
 }
@@ -79,15 +82,17 @@ func (bucket s3Bucket) sendPresigned(expectedStatus int, method, key, rawQuery, 
 func (bucket s3Bucket) requireBytes(expectedStatus int, key, rawQuery string, expected []byte) http.Header {
 	bucket.t.Helper()
 	header, content := bucket.sendPresigned(expectedStatus, http.MethodGet, key, rawQuery, "")
-	require.True(bucket.t, content == string(expected), "%s?%s: read %d bytes that differ from the %d expected", key, rawQuery, len(content), len(expected))
+	require.True(bucket.t, content == string(expected), "%s?%s: read %d bytes that differ from the %d expected", key,
+		rawQuery, len(content), len(expected))
 	return header
 }
 
 func TestS3API(t *testing.T) {
 	cluster := startCluster(t, "--nodes", "9", "--racks", "3", "--gateways", "1")
 	for name, test := range map[string]func(*testing.T, s3Bucket){
-		"MultipartChecksums": testMultipartChecksums, "Copy": testCopy, "CopyOntoItself": testCopyOntoItself, "CopyDuringTagging": testCopyDuringTagging,
-		"PresignedUpload": testPresignedUpload, "ExcludedETag": testExcludedETag, "XMLNamespaces": testXMLNamespaces,
+		"MultipartChecksums": testMultipartChecksums, "Copy": testCopy, "CopyOntoItself": testCopyOntoItself,
+		"CopyDuringTagging": testCopyDuringTagging,
+		"PresignedUpload":   testPresignedUpload, "ExcludedETag": testExcludedETag, "XMLNamespaces": testXMLNamespaces,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, cluster.createS3Bucket(t)) })
 	}
@@ -96,11 +101,14 @@ func TestS3API(t *testing.T) {
 func testMultipartChecksums(t *testing.T, bucket s3Bucket) {
 	data := generateBytes(minPartSize + 1000)
 	parts := slices.Collect(slices.Chunk(data, minPartSize))
-	for _, checksumType := range []minio.ChecksumType{minio.ChecksumCRC64NVME, minio.ChecksumFullObjectCRC32, minio.ChecksumCRC32C, minio.ChecksumSHA256} {
+	for _, checksumType := range []minio.ChecksumType{
+		minio.ChecksumCRC64NVME, minio.ChecksumFullObjectCRC32, minio.ChecksumCRC32C, minio.ChecksumSHA256,
+	} {
 		bucket.putBytes("key", data, minio.PutObjectOptions{Checksum: checksumType})
 		var digests []byte
 		for index, part := range parts {
-			header := bucket.requireBytes(http.StatusPartialContent, "key", fmt.Sprint("x-amz-checksum-mode=ENABLED&partNumber=", index+1), part)
+			header := bucket.requireBytes(http.StatusPartialContent, "key",
+				fmt.Sprint("x-amz-checksum-mode=ENABLED&partNumber=", index+1), part)
 			assert.Equal(t, checksumType.EncodeToString(part), header.Get(checksumType.Key()))
 			assert.Equal(t, "2", header.Get("X-Amz-Mp-Parts-Count"))
 			digests = append(digests, checksumType.ChecksumBytes(part).Raw()...)
@@ -109,17 +117,22 @@ func testMultipartChecksums(t *testing.T, bucket s3Bucket) {
 		if checksumType.FullObjectRequested() {
 			expected = checksumType.EncodeToString(data)
 		}
-		assert.Equal(t, expected, bucket.requireBytes(http.StatusOK, "key", "x-amz-checksum-mode=ENABLED", data).Get(checksumType.Key()))
-		_, document := bucket.sendPresigned(http.StatusOK, http.MethodGet, "key", "attributes&x-amz-object-attributes=Checksum", "")
+		assert.Equal(t, expected,
+			bucket.requireBytes(http.StatusOK, "key", "x-amz-checksum-mode=ENABLED", data).Get(checksumType.Key()))
+		_, document := bucket.sendPresigned(http.StatusOK, http.MethodGet, "key",
+			"attributes&x-amz-object-attributes=Checksum", "")
 		assert.Contains(t, document, ">"+expected+"<")
 	}
 	bucket.sendPresigned(http.StatusRequestedRangeNotSatisfiable, http.MethodHead, "key", "partNumber=3", "")
 	for marker, part := range parts {
-		attributes, err := bucket.GetObjectAttributes(t.Context(), bucket.name, "key", minio.ObjectAttributesOptions{MaxParts: 1, PartNumberMarker: marker})
+		attributes, err := bucket.GetObjectAttributes(t.Context(), bucket.name, "key",
+			minio.ObjectAttributesOptions{MaxParts: 1, PartNumberMarker: marker})
 		require.NoError(t, err)
 		assert.Equal(t, len(data), attributes.ObjectSize)
 		assert.Equal(t, marker == 0, attributes.ObjectParts.IsTruncated)
-		assert.Equal(t, []*minio.ObjectAttributePart{{PartNumber: marker + 1, Size: len(part), ChecksumSHA256: minio.ChecksumSHA256.EncodeToString(part)}},
+		assert.Equal(t, []*minio.ObjectAttributePart{
+			{PartNumber: marker + 1, Size: len(part), ChecksumSHA256: minio.ChecksumSHA256.EncodeToString(part)},
+		},
 			attributes.ObjectParts.Parts)
 	}
 }
@@ -127,19 +140,26 @@ func testMultipartChecksums(t *testing.T, bucket s3Bucket) {
 func testCopy(t *testing.T, bucket s3Bucket) {
 	require.NoError(t, bucket.EnableVersioning(t.Context(), bucket.name))
 	data := generateBytes(20*mebibyte + 1)
-	source := minio.CopySrcOptions{Bucket: bucket.name, Object: "source", VersionID: bucket.putBytes("source", data, minio.PutObjectOptions{}).VersionID}
+	source := minio.CopySrcOptions{
+		Bucket: bucket.name, Object: "source",
+		VersionID: bucket.putBytes("source", data, minio.PutObjectOptions{}).VersionID,
+	}
 	marker, _ := bucket.sendPresigned(http.StatusNoContent, http.MethodDelete, "source", "", "")
 	copyQuery := "x-amz-copy-source=" + bucket.name + "/source"
 	bucket.sendPresigned(http.StatusNotFound, http.MethodPut, "copy", copyQuery, "")
-	bucket.sendPresigned(http.StatusBadRequest, http.MethodPut, "copy", copyQuery+"?versionId="+marker.Get("X-Amz-Version-Id"), "")
-	header, _ := bucket.sendPresigned(http.StatusOK, http.MethodPut, "copy", copyQuery+"?versionId="+source.VersionID, "")
+	bucket.sendPresigned(http.StatusBadRequest, http.MethodPut, "copy",
+		copyQuery+"?versionId="+marker.Get("X-Amz-Version-Id"), "")
+	header, _ := bucket.sendPresigned(http.StatusOK, http.MethodPut, "copy",
+		copyQuery+"?versionId="+source.VersionID, "")
 	assert.Equal(t, source.VersionID, header.Get("X-Amz-Copy-Source-Version-Id"))
 
 	tail := source
 	tail.MatchRange, tail.Start, tail.End = true, 7, 1006
-	_, err := bucket.ComposeObject(t.Context(), minio.CopyDestOptions{Bucket: bucket.name, Object: "composed"}, source, tail)
+	_, err := bucket.ComposeObject(t.Context(),
+		minio.CopyDestOptions{Bucket: bucket.name, Object: "composed"}, source, tail)
 	require.NoError(t, err)
-	require.NoError(t, bucket.RemoveObject(t.Context(), bucket.name, "source", minio.RemoveObjectOptions{VersionID: source.VersionID}))
+	require.NoError(t, bucket.RemoveObject(t.Context(), bucket.name, "source",
+		minio.RemoveObjectOptions{VersionID: source.VersionID}))
 	bucket.requireBytes(http.StatusOK, "composed", "", slices.Concat(data, data[7:1007]))
 	copied := bucket.requireBytes(http.StatusOK, "copy", "versionId="+header.Get("X-Amz-Version-Id"), data)
 	assert.Equal(t, fmt.Sprintf(`"%x"`, md5.Sum(data)), copied.Get("ETag"))
@@ -147,15 +167,19 @@ func testCopy(t *testing.T, bucket s3Bucket) {
 
 func testCopyOntoItself(t *testing.T, bucket s3Bucket) {
 	data := generateBytes(1000)
-	bucket.putBytes("key", data, minio.PutObjectOptions{UserMetadata: map[string]string{"state": "original"}, UserTags: map[string]string{"a": "b"}})
+	bucket.putBytes("key", data, minio.PutObjectOptions{
+		UserMetadata: map[string]string{"state": "original"}, UserTags: map[string]string{"a": "b"},
+	})
 	for _, state := range []string{"unversioned", "versioned"} {
-		bucket.sendPresigned(http.StatusOK, http.MethodPut, "key", "x-amz-metadata-directive=REPLACE&x-amz-meta-state="+state+"&x-amz-copy-source="+bucket.name+"/key", "")
+		bucket.sendPresigned(http.StatusOK, http.MethodPut, "key",
+			"x-amz-metadata-directive=REPLACE&x-amz-meta-state="+state+"&x-amz-copy-source="+bucket.name+"/key", "")
 		header := bucket.requireBytes(http.StatusOK, "key", "", data)
 		assert.Equal(t, state, header.Get("X-Amz-Meta-State"))
 		assert.Equal(t, "1", header.Get("X-Amz-Tagging-Count"))
 		require.NoError(t, bucket.EnableVersioning(t.Context(), bucket.name))
 	}
-	assert.Equal(t, "unversioned", bucket.requireBytes(http.StatusOK, "key", "versionId=null", data).Get("X-Amz-Meta-State"))
+	assert.Equal(t, "unversioned",
+		bucket.requireBytes(http.StatusOK, "key", "versionId=null", data).Get("X-Amz-Meta-State"))
 }
 
 // In either order of the two requests, the current version has the new tag.
@@ -171,7 +195,8 @@ func testCopyDuringTagging(t *testing.T, bucket s3Bucket) {
 				return err
 			})
 			tag := fmt.Sprintf("<Tag><Key>%s</Key><Value>%d</Value></Tag>", state, round)
-			bucket.sendPresigned(http.StatusOK, http.MethodPut, "key", "tagging", "<Tagging><TagSet>"+tag+"</TagSet></Tagging>")
+			bucket.sendPresigned(http.StatusOK, http.MethodPut, "key", "tagging",
+				"<Tagging><TagSet>"+tag+"</TagSet></Tagging>")
 			require.NoError(t, copying.Wait())
 			_, document := bucket.sendPresigned(http.StatusOK, http.MethodGet, "key", "tagging", "")
 			require.Contains(t, document, tag)
@@ -182,12 +207,15 @@ func testCopyDuringTagging(t *testing.T, bucket s3Bucket) {
 
 // testPresignedUpload completes an upload whose part numbers have gaps and whose last part is empty.
 func testPresignedUpload(t *testing.T, bucket s3Bucket) {
-	_, document := bucket.sendPresigned(http.StatusOK, http.MethodPost, "key", "uploads&x-amz-checksum-algorithm=CRC64NVME", "")
+	_, document := bucket.sendPresigned(http.StatusOK, http.MethodPost, "key",
+		"uploads&x-amz-checksum-algorithm=CRC64NVME", "")
 	uploadQuery := "uploadId=" + regexp.MustCompile("<UploadId>(.*)</UploadId>").FindStringSubmatch(document)[1]
 	data, completion := generateBytes(minPartSize), "<CompleteMultipartUpload>"
 	for index, part := range [][]byte{data, nil} {
-		header, _ := bucket.sendPresigned(http.StatusOK, http.MethodPut, "key", fmt.Sprint(uploadQuery, "&partNumber=", 10*index+5), string(part))
-		completion += fmt.Sprintf("<Part><PartNumber>%d</PartNumber><ETag>%s</ETag></Part>", 10*index+5, header.Get("ETag"))
+		header, _ := bucket.sendPresigned(http.StatusOK, http.MethodPut, "key",
+			fmt.Sprint(uploadQuery, "&partNumber=", 10*index+5), string(part))
+		completion += fmt.Sprintf("<Part><PartNumber>%d</PartNumber><ETag>%s</ETag></Part>", 10*index+5,
+			header.Get("ETag"))
 	}
 	completion += "</CompleteMultipartUpload>"
 	_, document = bucket.sendPresigned(http.StatusOK, http.MethodGet, "key", uploadQuery, "")
@@ -195,13 +223,15 @@ func testPresignedUpload(t *testing.T, bucket s3Bucket) {
 	_, document = bucket.sendPresigned(http.StatusOK, http.MethodGet, "", "uploads", "")
 	assert.Contains(t, document, "<Key>key</Key>")
 
-	_, document = bucket.sendPresigned(http.StatusBadRequest, http.MethodPost, "key", uploadQuery+"&x-amz-checksum-crc64nvme=AAAAAAAAAAA=", completion)
+	_, document = bucket.sendPresigned(http.StatusBadRequest, http.MethodPost, "key",
+		uploadQuery+"&x-amz-checksum-crc64nvme=AAAAAAAAAAA=", completion)
 	assert.Contains(t, document, "<Code>BadDigest</Code>")
 	_, document = bucket.sendPresigned(http.StatusOK, http.MethodPost, "key", uploadQuery, completion)
 	assert.Contains(t, document, "<ChecksumCRC64NVME>"+minio.ChecksumCRC64NVME.EncodeToString(data))
 	bucket.requireBytes(http.StatusPartialContent, "key", "partNumber=1", data)
 	bucket.requireBytes(http.StatusPartialContent, "key", "partNumber=2", nil)
-	bucket.sendPresigned(http.StatusOK, http.MethodPost, "", "delete", "<Delete><Object><Key>key</Key></Object></Delete>")
+	bucket.sendPresigned(http.StatusOK, http.MethodPost, "", "delete",
+		"<Delete><Object><Key>key</Key></Object></Delete>")
 	bucket.sendPresigned(http.StatusNoContent, http.MethodDelete, "", "", "")
 }
 
@@ -230,14 +260,23 @@ func testXMLNamespaces(t *testing.T, bucket s3Bucket) {
 		},
 		{
 			"", "lifecycle", "LifecycleConfiguration",
-			"<Rule><ID>VALUE</ID><Filter/><Status>Enabled</Status><Expiration><Days>9</Days></Expiration></Rule>", [2]string{"first", "second"},
+			"<Rule><ID>VALUE</ID><Filter/><Status>Enabled</Status><Expiration><Days>9</Days></Expiration></Rule>",
+			[2]string{"first", "second"},
 		},
-		{"key", "tagging", "Tagging", "<TagSet><Tag><Key>a</Key><Value>VALUE</Value></Tag></TagSet>", [2]string{"first", "second"}},
+		{
+			"key", "tagging", "Tagging", "<TagSet><Tag><Key>a</Key><Value>VALUE</Value></Tag></TagSet>",
+			[2]string{"first", "second"},
+		},
 		{"key", "legal-hold", "LegalHold", "<Status>VALUE</Status>", [2]string{"ON", "OFF"}},
-		{"key", "retention", "Retention", "<Mode>VALUE</Mode><RetainUntilDate>2100-01-01T00:00:00Z</RetainUntilDate>", [2]string{"GOVERNANCE", "COMPLIANCE"}},
+		{
+			"key", "retention", "Retention",
+			"<Mode>VALUE</Mode><RetainUntilDate>2100-01-01T00:00:00Z</RetainUntilDate>",
+			[2]string{"GOVERNANCE", "COMPLIANCE"},
+		},
 	} {
 		for index, attribute := range []string{"", namespace} {
-			document := "<" + test.root + attribute + ">" + strings.Replace(test.content, "VALUE", test.values[index], 1) + "</" + test.root + ">"
+			document := "<" + test.root + attribute + ">" +
+				strings.Replace(test.content, "VALUE", test.values[index], 1) + "</" + test.root + ">"
 			query := test.subresource
 			if test.subresource == "retention" {
 				query += "&x-amz-bypass-governance-retention=true"
@@ -261,7 +300,10 @@ func TestLockedVersionsSurviveUntilBypassed(t *testing.T) {
 	locked := listVersions(t, client)
 
 	require.Equal(t, []string{"AccessDenied", "AccessDenied", "AccessDenied"}, removeVersions(t, client, locked, false))
-	require.Equal(t, "AccessDenied", getErrorCode(writer.RemoveObject(ctx, lockedBucket, "copy", minio.RemoveObjectOptions{VersionID: locked[0].VersionID, GovernanceBypass: true})))
+	require.Equal(t, "AccessDenied",
+		getErrorCode(writer.RemoveObject(ctx, lockedBucket, "copy", minio.RemoveObjectOptions{
+			VersionID: locked[0].VersionID, GovernanceBypass: true,
+		})))
 	require.Equal(t, "InvalidBucketState", getErrorCode(client.SuspendVersioning(ctx, lockedBucket)))
 	setHold := func(client *minio.Core, status minio.LegalHoldStatus) error {
 		return client.PutObjectLegalHold(ctx, lockedBucket, "copy", minio.PutObjectLegalHoldOptions{Status: &status})
@@ -270,8 +312,13 @@ func TestLockedVersionsSurviveUntilBypassed(t *testing.T) {
 	require.Equal(t, "AccessDenied", getErrorCode(setHold(writer, minio.LegalHoldDisabled)))
 	require.NoError(t, setHold(client, minio.LegalHoldDisabled))
 
-	rule := lifecycle.Rule{ID: "all", Status: "Enabled", Expiration: lifecycle.Expiration{Date: lifecycle.ExpirationDate{Time: time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC)}}}
-	require.NoError(t, client.SetBucketLifecycle(ctx, lockedBucket, &lifecycle.Configuration{Rules: []lifecycle.Rule{rule}}))
+	rule := lifecycle.Rule{
+		ID: "all", Status: "Enabled", Expiration: lifecycle.Expiration{
+			Date: lifecycle.ExpirationDate{Time: time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC)},
+		},
+	}
+	require.NoError(t, client.SetBucketLifecycle(ctx, lockedBucket,
+		&lifecycle.Configuration{Rules: []lifecycle.Rule{rule}}))
 	waitUntil(t, "both keys expire", func() bool { return len(listVersions(t, client)) == len(locked)+2 })
 	versions := listVersions(t, client)
 	require.Equal(t, "NoSuchKey", getErrorCode(getText(ctx, client, lockedBucket, "key")))
@@ -284,7 +331,9 @@ func TestLockedVersionsSurviveUntilBypassed(t *testing.T) {
 	verifyVersions(t, client, versions, contents)
 	waitUntil(t, "the shards of the killed nodes are rebuilt", func() bool {
 		status := cluster.getStatus()
-		survivors := slices.DeleteFunc(slices.Clone(status.Nodes), func(node statusadmin.NodeStatus) bool { return node.State == "lost" })
+		survivors := slices.DeleteFunc(slices.Clone(status.Nodes), func(node statusadmin.NodeStatus) bool {
+			return node.State == "lost"
+		})
 		return len(survivors) == len(status.Nodes)-len(killed) && status.MinFaultTolerance == len(killed)
 	})
 	cluster.restartNodes(killed)

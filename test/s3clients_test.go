@@ -45,14 +45,16 @@ func checkBackupClients(t *testing.T, flags ...string) {
 		run.runScript(t, run.backup, run.changeCommands)
 		run.versions = run.listVersions(t)
 		require.NotEmpty(t, run.versions)
-		require.Equal(t, run.program == "aws", run.versions[0].versionID != "null", "version ID %q", run.versions[0].versionID)
+		require.Equal(t, run.program == "aws", run.versions[0].versionID != "null", "version ID %q",
+			run.versions[0].versionID)
 	})
 	for _, profile := range []string{"12+3", "6+3"} {
 		require.Greater(t, cluster.convertAndWait(profile).LogicalBytes, int64(len(runs)*40*mebibyte))
 		killedNames := cluster.killDataNodes()
 		runStep("restore "+profile, func(t *testing.T, run *clientRun) {
 			outputDirectory := run.runScript(t, run.restore, run.checkCommands)
-			require.Equal(t, expectedHashes, hashDirectory(t, filepath.Join(outputDirectory, "restored")), "without %v", killedNames)
+			require.Equal(t, expectedHashes, hashDirectory(t, filepath.Join(outputDirectory, "restored")),
+				"without %v", killedNames)
 		})
 		for _, node := range cluster.readManifest().Nodes {
 			if slices.Contains(killedNames, node.Name) {
@@ -60,13 +62,19 @@ func checkBackupClients(t *testing.T, flags ...string) {
 			}
 		}
 		cluster.restartNodes(killedNames)
-		runStep("list repaired "+profile, func(t *testing.T, run *clientRun) { require.Equal(t, run.versions, run.listVersions(t)) })
+		runStep("list repaired "+profile, func(t *testing.T, run *clientRun) {
+			require.Equal(t, run.versions, run.listVersions(t))
+		})
 	}
 }
 
 func createSourceDirectory(t *testing.T, directory string) string {
-	sizes := map[string]int64{"empty": 0, "one byte": 1, "a+b=c&d%20/größe": 4097, "large/single": 5 * mebibyte, "large/multipart": 37*mebibyte + 11}
-	// The clients move these on the server, so each name passes through a copy source. A wrong decoding selects another of them.
+	sizes := map[string]int64{
+		"empty": 0, "one byte": 1, "a+b=c&d%20/größe": 4097, "large/single": 5 * mebibyte,
+		"large/multipart": 37*mebibyte + 11,
+	}
+	// The clients move these on the server, so each name passes through a copy source. A wrong decoding selects another
+	// of them.
 	for index, name := range []string{"a b", "a+b", "a%20b", "a%2Bb", "only space/+ +"} {
 		sizes["large/"+name] = int64(1000 + index)
 	}
@@ -74,7 +82,8 @@ func createSourceDirectory(t *testing.T, directory string) string {
 		sizes[fmt.Sprintf("small/%02d", index)] = int64(index * index * 300)
 	}
 	for name, size := range sizes {
-		content, err := io.ReadAll(workload.Object{Key: name, Version: 1, Size: size}.NewReader(workload.Range{Length: size}))
+		content, err := io.ReadAll(
+			workload.Object{Key: name, Version: 1, Size: size}.NewReader(workload.Range{Length: size}))
 		require.NoError(t, err)
 		path := filepath.Join(directory, name)
 		require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o700))

@@ -65,8 +65,11 @@ func TestScrubRepairsDamagedShards(t *testing.T) {
 		requireSuccess(t, cluster.newDevCommand("start-node", dataShards[1].nodeName))
 
 		// Without 3 undamaged shards, a 12+3 stripe needs every repaired one.
-		intactShards := slices.DeleteFunc(dataShards, func(entry nodeShard) bool { return entry.isGateway || slices.Contains(damagedShards, entry) })
-		require.NoError(t, cluster.openProcessControl().KillNodes(intactShards[0].nodeName, intactShards[1].nodeName, intactShards[2].nodeName))
+		intactShards := slices.DeleteFunc(dataShards, func(entry nodeShard) bool {
+			return entry.isGateway || slices.Contains(damagedShards, entry)
+		})
+		require.NoError(t, cluster.openProcessControl().KillNodes(intactShards[0].nodeName, intactShards[1].nodeName,
+			intactShards[2].nodeName))
 		cluster.verifyObjects(objects)
 	})
 }
@@ -103,7 +106,9 @@ func TestMergeKeepsOldParityUntilNewLayoutIsComplete(t *testing.T) {
 		}
 
 		// The nested merge reads no parity, so only its audit can find that a file of the new layout is missing.
-		index := slices.IndexFunc(parityFiles, func(file regularFile) bool { return strings.Contains(filepath.Base(file.path), "-p0-00-") })
+		index := slices.IndexFunc(parityFiles, func(file regularFile) bool {
+			return strings.Contains(filepath.Base(file.path), "-p0-00-")
+		})
 		require.NoError(t, os.Remove(parityFiles[index].path))
 		requireSuccess(t, cluster.newDevCommand("start-node", dataShards[2].nodeName))
 		cluster.convertAndWait("12+3")
@@ -185,7 +190,8 @@ func (cluster *testCluster) startUploads(uploadCount int) (abortUploads func()) 
 		require.NoError(t, err)
 		// The second upload of the part replaces the first.
 		for _, size := range []int64{100 * kibibyte, 200 * kibibyte} {
-			_, err = core.PutObjectPart(t.Context(), bucketName, key, uploadIDs[key], 1, bytes.NewReader(make([]byte, size)), size, minio.PutObjectPartOptions{})
+			_, err = core.PutObjectPart(t.Context(), bucketName, key, uploadIDs[key], 1,
+				bytes.NewReader(make([]byte, size)), size, minio.PutObjectPartOptions{})
 			require.NoError(t, err)
 		}
 	}
@@ -203,24 +209,29 @@ func TestDeletingEverythingLeavesUnderOnePercent(t *testing.T) {
 
 	// The largest objects are uploaded in parts, and their readers pin them.
 	large := cluster.putObjects("large/", []int64{mebibyte, 5 * mebibyte, 13 * mebibyte, 25 * mebibyte, 37 * mebibyte})
-	objects := slices.Concat(large, cluster.putObjects("small/", slices.Repeat([]int64{0, 1, 1000, 4 * kibibyte, 10 * kibibyte}, 900)))
+	objects := slices.Concat(large,
+		cluster.putObjects("small/", slices.Repeat([]int64{0, 1, 1000, 4 * kibibyte, 10 * kibibyte}, 900)))
 	cluster.verifyObjects(large)
 	abortUploads := cluster.startUploads(40)
 	cluster.convertAndWait("12+3")
 	waitUntil(t, "the bucket has split", func() bool { return cluster.getStatus().Ranges.RangeCount >= 4 })
 	var replacements []workload.Object
 	for _, object := range objects[:300] {
-		replacements = append(replacements, workload.Object{Key: object.Key, Version: object.Version + 1, Size: object.Size/2 + 1})
+		replacements = append(replacements, workload.Object{
+			Key: object.Key, Version: object.Version + 1, Size: object.Size/2 + 1,
+		})
 	}
 	require.NoError(t, cluster.client.PutObjects(t.Context(), replacements))
-	peakShardBytes, peakMetadataBytes := sumAllocatedBytes(listShardFiles(t, nodes...)), cluster.getStatus().MetadataBytes
+	peakShardBytes := sumAllocatedBytes(listShardFiles(t, nodes...))
+	peakMetadataBytes := cluster.getStatus().MetadataBytes
 
 	abortUploads()
 	require.NoError(t, cluster.client.DeleteObjects(t.Context(), objects))
 	cluster.runAdminCommand("gc", "--wait")
 
 	shardBytes, status := sumAllocatedBytes(listShardFiles(t, nodes...)), cluster.getStatus()
-	t.Logf("shards: %d of %d bytes; metadata: %d of %d bytes, and %d when empty", shardBytes, peakShardBytes, status.MetadataBytes, peakMetadataBytes, emptyMetadataBytes)
+	t.Logf("shards: %d of %d bytes; metadata: %d of %d bytes, and %d when empty", shardBytes, peakShardBytes,
+		status.MetadataBytes, peakMetadataBytes, emptyMetadataBytes)
 	assert.Less(t, shardBytes, peakShardBytes/100)
 	// The audit log, the wave's report and the bucket's directory stay. They take 0.23% of the peak.
 	assert.Less(t, status.MetadataBytes-emptyMetadataBytes, peakMetadataBytes*3/1000)
@@ -233,17 +244,23 @@ func TestDeletingEverythingLeavesUnderOnePercent(t *testing.T) {
 var storageRatios = map[string]float64{"6+3": 1.5, "12+3": 1.25}
 
 func TestStorageOverheadOfLargeObjects(t *testing.T) {
-	sizes := slices.Repeat([]int64{4 * mebibyte, 4 * mebibyte, 4*mebibyte + 1, 5*mebibyte + 123, 12*mebibyte + 1, 25 * mebibyte}, 2)
+	sizes := slices.Repeat([]int64{
+		4 * mebibyte, 4 * mebibyte, 4*mebibyte + 1, 5*mebibyte + 123, 12*mebibyte + 1, 25 * mebibyte,
+	}, 2)
 	runForEachBasis(t, func(t *testing.T, basis erasure.Basis) { checkStorageOverhead(t, basis, sizes, 0.03, false) })
 }
 
 // The tolerance is that of 1.35 times the size at 12+3.
 func TestStorageOverheadOfSmallObjects(t *testing.T) {
-	sizes := slices.Repeat([]int64{4 * kibibyte, 4*kibibyte + 1, 20 * kibibyte, 64 * kibibyte, 130 * kibibyte, 512 * kibibyte, 512 * kibibyte, mebibyte}, 48)
+	sizes := slices.Repeat([]int64{
+		4 * kibibyte, 4*kibibyte + 1, 20 * kibibyte, 64 * kibibyte, 130 * kibibyte, 512 * kibibyte,
+		512 * kibibyte, mebibyte,
+	}, 48)
 	runForEachBasis(t, func(t *testing.T, basis erasure.Basis) { checkStorageOverhead(t, basis, sizes, 0.08, true) })
 }
 
-// checkStorageOverhead writes sizes in each profile, packs them if shouldPack is set, and converts them to the other profile.
+// checkStorageOverhead writes sizes in each profile, packs them if shouldPack is set, and converts them to the other
+// profile.
 func checkStorageOverhead(t *testing.T, basis erasure.Basis, sizes []int64, tolerance float64, shouldPack bool) {
 	cluster := startCluster(t, "--parity-basis", string(basis), "--tablets", "2")
 	nodes := cluster.readManifest().Nodes
@@ -251,10 +268,14 @@ func checkStorageOverhead(t *testing.T, basis erasure.Basis, sizes []int64, tole
 	measureStorage := func(profile string) {
 		allocatedBytes = sumAllocatedBytes(listShardFiles(t, nodes...))
 		status := cluster.getStatus()
-		t.Logf("%s: %d logical bytes, %d allocated, %d in status", profile, logicalBytes, allocatedBytes, status.StoredBytes)
-		assert.InEpsilon(t, storageRatios[profile], float64(allocatedBytes)/float64(logicalBytes), tolerance, "allocated bytes in %s", profile)
-		assert.InEpsilon(t, storageRatios[profile], float64(status.StoredBytes)/float64(logicalBytes), tolerance, "stored_bytes in %s", profile)
-		assert.InEpsilon(t, allocatedBytes, status.StoredBytes, 0.03, "stored_bytes against allocated bytes in %s", profile)
+		t.Logf("%s: %d logical bytes, %d allocated, %d in status", profile, logicalBytes, allocatedBytes,
+			status.StoredBytes)
+		assert.InEpsilon(t, storageRatios[profile], float64(allocatedBytes)/float64(logicalBytes), tolerance,
+			"allocated bytes in %s", profile)
+		assert.InEpsilon(t, storageRatios[profile], float64(status.StoredBytes)/float64(logicalBytes), tolerance,
+			"stored_bytes in %s", profile)
+		assert.InEpsilon(t, allocatedBytes, status.StoredBytes, 0.03,
+			"stored_bytes against allocated bytes in %s", profile)
 		assert.Equal(t, logicalBytes, status.LogicalBytes)
 		assert.Equal(t, logicalBytes, status.LogicalBytesByProfile[profile])
 	}
@@ -266,7 +287,8 @@ func checkStorageOverhead(t *testing.T, basis erasure.Basis, sizes []int64, tole
 			cluster.runAdminCommand("gc", "--wait")
 		}
 		measureStorage(step.writeProfile)
-		assert.InEpsilon(t, storageRatios[step.writeProfile], float64(allocatedBytes-previousAllocatedBytes)/float64(writtenBytes), tolerance,
+		assert.InEpsilon(t, storageRatios[step.writeProfile],
+			float64(allocatedBytes-previousAllocatedBytes)/float64(writtenBytes), tolerance,
 			"bytes allocated by direct writes in %s", step.writeProfile)
 		cluster.convertAndWait(step.targetProfile)
 		measureStorage(step.targetProfile)

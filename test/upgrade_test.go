@@ -99,7 +99,8 @@ func (run upgradeRun) stopNodes(nodes ...devcluster.Node) (names []string) {
 
 func (run upgradeRun) startNodes(binary string, names ...string) {
 	run.t.Helper()
-	requireSuccess(run.t, run.newCommand(binary, append([]string{"dev", "start-node", "--dir", run.directory}, names...)...))
+	requireSuccess(run.t, run.newCommand(binary,
+		append([]string{"dev", "start-node", "--dir", run.directory}, names...)...))
 }
 
 // replaceRack follows docs/guide/upgrades.md, and returns the number of nodes in rack.
@@ -232,7 +233,8 @@ func TestRollingUpgrade(t *testing.T) {
 			}
 			if index < len(racks)-1 {
 				run.requireState(configadmin.UpgradeMixed, release.MaxLevel, nextNodeCount)
-				requireFailure(t, run.newCommand(run.nextExecutable, "upgrade", "finalize"), "nodes do not support format level")
+				requireFailure(t, run.newCommand(run.nextExecutable, "upgrade", "finalize"),
+					"nodes do not support format level")
 			}
 		}
 	}

@@ -18,7 +18,9 @@ import (
 
 func (c *roleCluster) waitForVoterCount(voterCount int) {
 	c.t.Helper()
-	c.waitForStatus(fmt.Sprintf("every tablet has %d voters", voterCount), func(status statusadmin.Status) bool { return hasVoterCount(status, voterCount) })
+	c.waitForStatus(fmt.Sprintf("every tablet has %d voters", voterCount), func(status statusadmin.Status) bool {
+		return hasVoterCount(status, voterCount)
+	})
 }
 
 func TestColdStartWithNineOfTwelveServersNeedsNoDelay(t *testing.T) {
@@ -28,7 +30,8 @@ func TestColdStartWithNineOfTwelveServersNeedsNoDelay(t *testing.T) {
 	c.verifyObjects(append(objects, c.putObjects("later/", 1)...))
 
 	absent := c.restartWithout(4)
-	requireFailure(t, c.newAdminCommand("status"), "run `restripe node declare-lost "+strings.Join(absent, " ")+" --risk-losing-writes`")
+	requireFailure(t, c.newAdminCommand("status"),
+		"run `restripe node declare-lost "+strings.Join(absent, " ")+" --risk-losing-writes`")
 	c.runAdminCommand(append([]string{"node", "declare-lost", "--risk-losing-writes"}, absent...)...)
 	c.verifyObjects(objects)
 }
@@ -95,7 +98,9 @@ func TestTwoOldDisksOfTwelveServersLoseNoWriteAfterARackOutage(t *testing.T) {
 	c.killNodes(rack...)
 	c.runAdminCommand("settings", "--repair-delay", "3s")
 	c.waitUntilLost(rack...)
-	running := slices.DeleteFunc(slices.Clone(c.metadataNames), func(name string) bool { return slices.Contains(rack, name) })
+	running := slices.DeleteFunc(slices.Clone(c.metadataNames), func(name string) bool {
+		return slices.Contains(rack, name)
+	})
 	stale, holders, lagging := running[:2], running[2:7], running[7:]
 	c.killNodes(stale...)
 	for _, name := range stale {
@@ -130,13 +135,16 @@ func TestClusterOfFormat2GrowsToTwelveVoters(t *testing.T) {
 	cluster.waitForNodes()
 	for _, voterCount := range []int{8, 12} {
 		cluster.addMetadataServers(voterCount - 1 - (len(cluster.nodes) - fixtureNodeCount))
-		waitUntil(t, fmt.Sprintf("every tablet has %d voters", voterCount), func() bool { return hasVoterCount(cluster.waitForNodes(), voterCount) })
+		waitUntil(t, fmt.Sprintf("every tablet has %d voters", voterCount), func() bool {
+			return hasVoterCount(cluster.waitForNodes(), voterCount)
+		})
 	}
 	cluster.verifyFixture(stored)
 }
 
-// lagOneDisk commits writes that only the first quorum of metadata servers holds. It kills the others, and gives the last
-// one of that quorum an older disk. It returns the latest versions, the servers that still hold them, and the stopped ones.
+// lagOneDisk commits writes that only the first quorum of metadata servers holds. It kills the others, and gives the
+// last one of that quorum an older disk. It returns the latest versions, the servers that still hold them, and the
+// stopped ones.
 func (c *roleCluster) lagOneDisk() (objects []workload.Object, holders, stopped []string) {
 	quorum := len(c.metadataNames)/2 + 1
 	stale := c.metadataNames[quorum-1]
@@ -204,7 +212,8 @@ func TestStatusReportsReplicasThatDivergedAfterAnOverride(t *testing.T) {
 	c.waitUntilUp(holders...)
 }
 
-// The former members are a quorum of the membership that they remember, and nobody who knows a later one answers their polls.
+// The former members are a quorum of the membership that they remember, and nobody who knows a later one answers their
+// polls.
 func TestFormerMembersElectNoSecondLeader(t *testing.T) {
 	t.Parallel()
 	for tabletID, tabletName := range []string{"root", "object tablet"} {
@@ -257,10 +266,13 @@ func TestFormerMembersElectNoSecondLeader(t *testing.T) {
 // The root has other servers than the object tablet, so it keeps its record of the change.
 func TestTabletThatHasLostAChangeOfMembersServesNoOldData(t *testing.T) {
 	c := startRoleClusterWithRacks(t, 27, 3, "1h")
-	members := c.waitForStatus("balancing has moved the object tablet off the root's servers", func(status statusadmin.Status) bool {
-		return status.IsHealthy && len(status.Tablets[0].Members) == 12 && len(status.Tablets[1].Members) == 12 &&
-			!slices.ContainsFunc(status.Tablets[1].Members, func(name string) bool { return slices.Contains(status.Tablets[0].Members, name) })
-	}).Tablets[1].Members
+	members := c.waitForStatus("balancing has moved the object tablet off the root's servers",
+		func(status statusadmin.Status) bool {
+			return status.IsHealthy && len(status.Tablets[0].Members) == 12 && len(status.Tablets[1].Members) == 12 &&
+				!slices.ContainsFunc(status.Tablets[1].Members, func(name string) bool {
+					return slices.Contains(status.Tablets[0].Members, name)
+				})
+		}).Tablets[1].Members
 	// An empty object has no shard that garbage collection could free.
 	kept, deleted := workload.NewObjects("kept/", []int64{mebibyte}), workload.NewObjects("deleted/", []int64{0})
 	c.retryWhileUnavailable(func() error { return c.client.PutObjects(t.Context(), slices.Concat(kept, deleted)) })
@@ -275,7 +287,9 @@ func TestTabletThatHasLostAChangeOfMembersServesNoOldData(t *testing.T) {
 	c.revertDisks(stale...)
 	c.startNodes(stale...)
 	waitUntil(t, "the servers with old disks have a map", func() bool {
-		return !slices.ContainsFunc(stale, func(name string) bool { return !strings.Contains(c.readLog(name), "registered with the cluster") })
+		return !slices.ContainsFunc(stale, func(name string) bool {
+			return !strings.Contains(c.readLog(name), "registered with the cluster")
+		})
 	})
 	status := c.waitForStatus("the root refuses the tablet's leader", func(status statusadmin.Status) bool {
 		return slices.ContainsFunc(status.Outages, func(outage string) bool {
@@ -294,7 +308,9 @@ func TestTabletThatHasLostAChangeOfMembersServesNoOldData(t *testing.T) {
 
 	backupDirectory := filepath.Join(t.TempDir(), "backup")
 	c.runAdminCommand("metadata", "backup", backupDirectory)
-	c.killNodes(slices.DeleteFunc(slices.Concat(c.metadataNames, c.gatewayNames), func(name string) bool { return c.processes[name] == nil })...)
+	c.killNodes(slices.DeleteFunc(slices.Concat(c.metadataNames, c.gatewayNames), func(name string) bool {
+		return c.processes[name] == nil
+	})...)
 	for _, name := range c.metadataNames {
 		require.NoError(t, os.RemoveAll(filepath.Join(c.getPath(name, ""), "metadata")))
 	}

@@ -79,14 +79,17 @@ func TestRolesLimitAdministratorsAndNodes(t *testing.T) {
 		path := c.issueAdministrator(string(role), role)
 		client := c.openAdmin(path)
 		getError := func(_ any, err error) error { return err }
-		key := customeradmin.KeyRequest{AccessKey: fmt.Sprint("ACCESS", index), SecretKey: "secret-key", Customer: "acme"}
+		key := customeradmin.KeyRequest{
+			AccessKey: fmt.Sprint("ACCESS", index), SecretKey: "secret-key", Customer: "acme",
+		}
 		key.Grant = access.Grant{Bucket: access.AllBuckets, Rights: access.AllRights}
 		// Each role may make the calls up to its own index.
 		errorsByRole := [][]error{{
 			getError(client.GetStatus(c.ctx)), getError(client.GetRecentStatus(c.ctx, time.Second)),
 			getError(client.GetNodeMetrics(c.ctx, node.settings.Name)), getError(client.ListCohorts(c.ctx, nil)),
 			getError(client.ListConversions(c.ctx, 1)), getError(client.GetUsage(c.ctx, customeradmin.UsageQuery{})),
-			getError(client.ListNodes(c.ctx, selectNodes(node))), getError(client.ListAuditEvents(c.ctx, audit.Query{})),
+			getError(client.ListNodes(c.ctx, selectNodes(node))),
+			getError(client.ListAuditEvents(c.ctx, audit.Query{})),
 			getError(client.ListCertificates(c.ctx)), client.WaitUntilHealthy(c.ctx),
 		}, {
 			getError(client.CreateKey(c.ctx, key)), getError(client.ListKeys(c.ctx, "")),
@@ -142,7 +145,8 @@ func TestRevocationReachesEveryNodeAndSurvivesRestore(t *testing.T) {
 	}
 	directory, absent := c.backUpMetadata(), c.storageNodes[0]
 	for selector, expectedMessage := range map[string]string{
-		"admin": "the one that this command uses", absent.settings.Name: "reissue it first", "nobody": "no listed certificate",
+		"admin": "the one that this command uses", absent.settings.Name: "reissue it first",
+		"nobody": "no listed certificate",
 	} {
 		_, err := c.admin.RevokeCertificates(c.ctx, selector, false)
 		require.ErrorContains(t, err, expectedMessage)
@@ -175,7 +179,8 @@ func TestRevocationReachesEveryNodeAndSurvivesRestore(t *testing.T) {
 	certificates, err := c.admin.ListCertificates(c.ctx)
 	require.NoError(t, err)
 	require.Contains(t, certificates, certadmin.CertificateReport{
-		Name: "leaked", Roles: []config.Role{config.RoleAdmin}, Serial: leaked.GetCredentials().GetSerial(), IsRevoked: true,
+		Name: "leaked", Roles: []config.Role{config.RoleAdmin}, Serial: leaked.GetCredentials().GetSerial(),
+		IsRevoked: true,
 	})
 }
 
@@ -197,7 +202,8 @@ func TestAuthorityRotatesUnderTraffic(t *testing.T) {
 	}
 	c.stopNodes(lagging, absent)
 	for _, node := range []*testNode{lagging, absent} {
-		sources[node], node.settings.CredentialsFile = node.settings.CredentialsFile, filepath.Join(t.TempDir(), "node.pem")
+		sources[node] = node.settings.CredentialsFile
+		node.settings.CredentialsFile = filepath.Join(t.TempDir(), "node.pem")
 		copyFile(node)
 	}
 	c.startNodes(lagging)
@@ -221,7 +227,9 @@ func TestAuthorityRotatesUnderTraffic(t *testing.T) {
 	})
 	_, err = c.openAdmin(adminFile).RotateAuthority(c.ctx, "", certadmin.ReissueStep)
 	require.ErrorContains(t, err, "no rotation has begun")
-	for _, step := range []certadmin.RotationStep{certadmin.TrustStep, certadmin.ReissueStep, certadmin.DistrustStep, certadmin.CheckStep} {
+	for _, step := range []certadmin.RotationStep{
+		certadmin.TrustStep, certadmin.ReissueStep, certadmin.DistrustStep, certadmin.CheckStep,
+	} {
 		if step != certadmin.TrustStep {
 			ctx, cancel := context.WithTimeout(c.ctx, 1500*time.Millisecond)
 			_, err := c.openAdmin(adminFile).RotateAuthority(ctx, "", step)
@@ -316,7 +324,8 @@ func TestConcurrentChangesOfSettingsKeepEachOther(t *testing.T) {
 // waitForAccessKeys waits until every node has stored the key that verifies its tokens.
 func (c *testCluster) waitForAccessKeys() {
 	c.waitUntil("the nodes have stored their keys", func() string {
-		pendingIDs, err := protection.ListPendingNodes.Call(c.ctx, c.client.Router, metadata.RootTablet, metadata.Empty{})
+		pendingIDs, err := protection.ListPendingNodes.Call(c.ctx, c.client.Router, metadata.RootTablet,
+			metadata.Empty{})
 		if err != nil || len(pendingIDs) > 0 {
 			return fmt.Sprint(pendingIDs, err)
 		}
@@ -405,10 +414,12 @@ func TestStorageCertificateRegistersOnlyTheNodeThatItNames(t *testing.T) {
 	added.startServer()
 	defer c.stopNodes(added)
 	registerNode := func(credentialsFile string) error {
-		reply, err := liveness.ProbeNode.Call(c.ctx, c.client.RPC, topology.Peer{Address: settings.Address}, liveness.ProbeRequest{})
+		reply, err := liveness.ProbeNode.Call(c.ctx, c.client.RPC, topology.Peer{Address: settings.Address},
+			liveness.ProbeRequest{})
 		if err == nil {
 			relay := topology.Peer{Address: c.metadataNodes[0].settings.Address}
-			_, err = membership.RelayRegistration.Call(c.ctx, c.openRPCClient(credentialsFile), relay, reply.Info.GetPeer())
+			_, err = membership.RelayRegistration.Call(c.ctx, c.openRPCClient(credentialsFile), relay,
+				reply.Info.GetPeer())
 		}
 		return err
 	}

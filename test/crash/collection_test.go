@@ -52,7 +52,8 @@ func TestCollectionReportsFilesThatNodesCannotDelete(t *testing.T) {
 	require.Empty(t, c.findMarker())
 }
 
-// startClusterWithFailedCollection returns once a collection has given up the rewrite of the row of the deleted marked object.
+// startClusterWithFailedCollection returns once a collection has given up the rewrite of the row of the deleted marked
+// object.
 func startClusterWithFailedCollection(t *testing.T) *testCluster {
 	options := newClusterOptions(erasure.Nested, wideProfile)
 	options.settings.GarbageDelay = time.Hour
@@ -95,7 +96,8 @@ func TestLaterCollectionDoesNotHideTheFailureOfAnEarlierOne(t *testing.T) {
 	earlier, blocker := c.admin, c.newCallBlocker()
 	c.replaceAdminClients()
 	c.setShardInjector(func(operation memfs.Operation, path string) error {
-		blocker.blockCall(isPackedFile(path) && (operation == memfs.OperationRemove || operation == memfs.OperationPunch))
+		blocker.blockCall(isPackedFile(path) &&
+			(operation == memfs.OperationRemove || operation == memfs.OperationPunch))
 		return nil
 	})
 	require.NoError(t, c.admin.CollectGarbage(c.ctx, false))
@@ -108,7 +110,8 @@ func TestLaterCollectionDoesNotHideTheFailureOfAnEarlierOne(t *testing.T) {
 	require.ErrorContains(t, err, "bytes of deleted objects remain")
 }
 
-// The move has read the marked object, and is blocked in the read of another member until its destination has been dropped.
+// The move has read the marked object, and is blocked in the read of another member until its destination has been
+// dropped.
 func TestBackgroundMoveLeavesNoDeletedByteInADestinationThatARequestHasSealed(t *testing.T) {
 	c := startCluster(t, newClusterOptions(erasure.Nested, wideProfile))
 	c.putContent(markedKey, bytes.Repeat(marker, 300))
@@ -175,7 +178,9 @@ func deletePinnedObject(t *testing.T, c *testCluster) (renewPin func()) {
 	id, address := bucket.SelectTablet(markedKey), metadata.ObjectAddress{Bucket: bucket.ID, Key: markedKey}
 	response, err := metadata.GetObject.Call(c.ctx, c.client.Router, id, metadata.GetRequest{ObjectAddress: address})
 	require.NoError(t, err)
-	pin := metadata.PinRequest{ContentAddress: metadata.ContentAddress{ObjectAddress: address, Content: response.Object.Content}, Pin: 1}
+	pin := metadata.PinRequest{
+		ContentAddress: metadata.ContentAddress{ObjectAddress: address, Content: response.Object.Content}, Pin: 1,
+	}
 	renewPin = func() {
 		_, err := metadata.UpdatePin.Call(c.ctx, c.client.Router, id, pin)
 		require.NoError(t, err)
@@ -276,9 +281,11 @@ func TestDeletedBytesLeaveQuarantinedFilesAtTheRelease(t *testing.T) {
 	require.Empty(t, c.findMarker())
 }
 
-// prepareLateWrite locates a data shard now. The result sends the marker to one of its blocks, as a paused process or a delayed
-// TCP segment would.
-func (c *testCluster) prepareLateWrite(class qos.Class, volume *volumemeta.Volume, slot int, block int64) (sendWrite func() error) {
+// prepareLateWrite locates a data shard now. The result sends the marker to one of its blocks, as a paused process or a
+// delayed TCP segment would.
+func (c *testCluster) prepareLateWrite(
+	class qos.Class, volume *volumemeta.Volume, slot int, block int64,
+) (sendWrite func() error) {
 	location, ranges := c.syncMap().LocateShard(volume, volume.Shards[slot]), shard.NewRanges(block, 1)
 	chunks := make([]shard.Buffer, slot+1)
 	for index := range chunks {
@@ -291,7 +298,8 @@ func (c *testCluster) prepareLateWrite(class qos.Class, volume *volumemeta.Volum
 	return func() error {
 		client := rpc.NewClient(credentials, &rpc.Meter{})
 		defer client.Close()
-		return shardclient.New(client).WriteClientShards(qos.WithClass(c.ctx, class), location.Peer, writes[location.Peer], ranges[0], testTimeout)
+		return shardclient.New(client).WriteClientShards(qos.WithClass(c.ctx, class), location.Peer,
+			writes[location.Peer], ranges[0], testTimeout)
 	}
 }
 

@@ -44,14 +44,18 @@ func drawSizes(random *rand.Rand, objectCount int, minSize, maxSize int64) []int
 	return sizes
 }
 
-// waitUntilCompacted returns once the tablet has only objects, in at most twice the volumes that they need, plus the open ones.
+// waitUntilCompacted returns once the tablet has only objects, in at most twice the volumes that they need, plus the
+// open ones.
 func (c *testCluster) waitUntilCompacted(objects []workload.Object) {
 	c.t.Helper()
 	neededCount := int((sumSizes(objects) + c.settings.VolumeSize - 1) / c.settings.VolumeSize)
-	c.waitUntil(fmt.Sprintf("%d bytes take at most twice %d volumes, plus the open ones", sumSizes(objects), neededCount), func() string {
+	c.waitUntil(fmt.Sprintf("%d bytes take at most twice %d volumes, plus the open ones", sumSizes(objects),
+		neededCount), func() string {
 		status := c.getStatus()
-		description := fmt.Sprintf("%d bytes in %d volumes, %+v", status.LogicalBytes, status.VolumeCount, status.Packing)
-		if status.LogicalBytes != sumSizes(objects) || status.Packing.UnpackedBytes > 0 || status.VolumeCount > 2*neededCount+maxOpenVolumeCount {
+		description := fmt.Sprintf("%d bytes in %d volumes, %+v", status.LogicalBytes, status.VolumeCount,
+			status.Packing)
+		if status.LogicalBytes != sumSizes(objects) || status.Packing.UnpackedBytes > 0 ||
+			status.VolumeCount > 2*neededCount+maxOpenVolumeCount {
 			return description
 		}
 		c.t.Log(description, "; needed volumes: ", neededCount)
@@ -72,7 +76,8 @@ func TestCollectionPacksSmallObjectsAndRemovesDeletedBytes(t *testing.T) {
 	options.settings.VolumeSize = 4 * rowSize
 	c := startCluster(t, options)
 	objects := c.putObjects("small/", drawSizes(rand.New(rand.NewPCG(1, 1)), 250, 1, chunkSize))
-	require.Equal(t, statusadmin.PackingStatus{UnpackedBytes: sumSizes(objects)}, c.getStatus().Packing, "nothing moves before the pack delay")
+	require.Equal(t, statusadmin.PackingStatus{UnpackedBytes: sumSizes(objects)}, c.getStatus().Packing,
+		"nothing moves before the pack delay")
 
 	packed := c.collectGarbage()
 	require.Equal(t, sumSizes(objects), packed.Packing.PackedBytes)
@@ -84,7 +89,8 @@ func TestCollectionPacksSmallObjectsAndRemovesDeletedBytes(t *testing.T) {
 	require.NoError(t, c.s3.DeleteObjects(c.ctx, objects[:1]))
 	purged := c.collectGarbage()
 	require.Equal(t, sumSizes(objects[1:]), purged.LogicalBytes)
-	require.Greater(t, purged.Packing.CompactedBytes, packed.Packing.CompactedBytes, "the row of the deleted object was not rewritten")
+	require.Greater(t, purged.Packing.CompactedBytes, packed.Packing.CompactedBytes,
+		"the row of the deleted object was not rewritten")
 
 	// A new leader must not take the finished request for a reason to rewrite rows.
 	kept := c.deleteMostObjects(objects[1:], 20)
@@ -157,7 +163,8 @@ func TestRollingRestartsLeaveNoVolumesBehind(t *testing.T) {
 	c := startCluster(t, newCompactingOptions())
 	var objects []workload.Object
 	for index := range *restartCount {
-		objects = append(objects, c.putObjects(fmt.Sprint(index, "/"), slices.Repeat([]int64{1000, 3 * chunkSize}, 6))...)
+		objects = append(objects,
+			c.putObjects(fmt.Sprint(index, "/"), slices.Repeat([]int64{1000, 3 * chunkSize}, 6))...)
 		node := c.storageNodes[index%len(c.storageNodes)]
 		c.stopNodes(node)
 		c.startNodes(node)
@@ -193,7 +200,8 @@ func TestSplitAfterMostDeletesStaysWithinBound(t *testing.T) {
 	report, err := c.admin.GetConversion(c.ctx)
 	require.NoError(t, err)
 	t.Logf("%d volumes, measured %+v, minimum %+v", c.getStatus().VolumeCount, report.Measured, report.Minimum)
-	// At this size the bound's allowance per volume would hide the checksum pages, so it is left out but for one page per shard.
+	// At this size the bound's allowance per volume would hide the checksum pages, so it is left out but for one page
+	// per shard.
 	require.LessOrEqual(t, report.Measured.DiskReadBytes, report.Minimum.DiskReadBytes*105/100+6*shard.BlockSize)
 	require.NoError(t, c.s3.VerifyObjects(c.ctx, kept))
 }
@@ -243,7 +251,9 @@ func TestCollectionOnFullClusterNeedsSpaceForOneRow(t *testing.T) {
 		node.shardDisk.SetCapacity(node.sumAllocatedBytes() + options.reservedBytes)
 	}
 	for _, node := range c.storageNodes {
-		require.Eventually(t, func() bool { return c.getNodeRecord(node).FreeBytes < options.reservedBytes }, testTimeout, pollInterval)
+		require.Eventually(t, func() bool {
+			return c.getNodeRecord(node).FreeBytes < options.reservedBytes
+		}, testTimeout, pollInterval)
 	}
 	kept := c.deleteMostObjects(objects, 3)
 	c.collectGarbage()
@@ -266,8 +276,10 @@ func TestCollectionDoesNotWaitForMoveOfDeletedObjects(t *testing.T) {
 }
 
 var (
-	agingDirectory = flag.String("aging-directory", "", "mount point of an empty file system of 512 MiB to 2 GiB, for TestMeasureAging")
-	agingSizes     = flag.String("aging-sizes", "1024", "object sizes in KiB, separated by commas and drawn with equal probability")
+	agingDirectory = flag.String("aging-directory", "",
+		"mount point of an empty file system of 512 MiB to 2 GiB, for TestMeasureAging")
+	agingSizes = flag.String("aging-sizes", "1024",
+		"object sizes in KiB, separated by commas and drawn with equal probability")
 	agingPackDelay = flag.Duration("aging-pack-delay", 0, "the pack delay; 24h turns packing and compaction off")
 	agingPercent   = flag.Int64("aging-percent", 80, "how full the file system is kept")
 
@@ -342,7 +354,9 @@ func TestMeasureAging(t *testing.T) {
 	diskBytes := disk.getAvailableBytes(t)
 	options.capacityBytes, options.reservedBytes = diskBytes, diskBytes/100
 	settings := &options.settings
-	settings.ChunkSize, settings.VolumeSize, settings.PackDelay = metadata.NewDefaultSettings().ChunkSize, 12*diskBytes/64, *agingPackDelay
+	settings.ChunkSize = metadata.NewDefaultSettings().ChunkSize
+	settings.VolumeSize = 12 * diskBytes / 64
+	settings.PackDelay = *agingPackDelay
 	settings.GarbageDelay, settings.ConversionCap = 0, 1
 	c := newTestCluster(t, options)
 	c.ctx = context.WithoutCancel(c.ctx)
@@ -378,8 +392,10 @@ func TestMeasureAging(t *testing.T) {
 		}
 		// The writer waits for the moves, which a real disk finishes long before it is filled by another percent.
 		status := c.getStatus()
-		for status.StoredBytes > limitBytes+diskBytes/2 || *agingPackDelay == 0 && status.Packing.UnpackedBytes > diskBytes/2 {
-			if status.Packing.MovingCount == 0 && status.LogicalBytes == sumSizes(live) && status.StoredBytes > limitBytes+diskBytes/2 {
+		for status.StoredBytes > limitBytes+diskBytes/2 ||
+			*agingPackDelay == 0 && status.Packing.UnpackedBytes > diskBytes/2 {
+			if status.Packing.MovingCount == 0 && status.LogicalBytes == sumSizes(live) &&
+				status.StoredBytes > limitBytes+diskBytes/2 {
 				live = c.deleteRandomObjects(random, live, len(added)/2+1)
 			}
 			time.Sleep(200 * time.Millisecond)
@@ -387,9 +403,11 @@ func TestMeasureAging(t *testing.T) {
 		}
 		if writtenBytes >= fill*limitBytes*12/15 {
 			byteCount, seekCount := disk.measureSeeks(t)
-			t.Logf("fill %d: %d KiB per seek; disk %d%% full; %d volumes; stored %.2f times the live bytes; compaction has copied %.2f bytes per byte written",
+			t.Logf(
+				"fill %d: %d KiB per seek; disk %d%% full; %d volumes; stored %.2f times the live bytes; compaction has copied %.2f bytes per byte written",
 				fill, byteCount/seekCount>>10, 100*byteCount/diskBytes, status.VolumeCount,
-				float64(status.StoredBytes)/float64(sumSizes(live)), float64(status.Packing.CompactedBytes)/float64(writtenBytes))
+				float64(status.StoredBytes)/float64(sumSizes(live)),
+				float64(status.Packing.CompactedBytes)/float64(writtenBytes))
 			fill++
 		}
 	}
@@ -397,8 +415,12 @@ func TestMeasureAging(t *testing.T) {
 }
 
 // deleteRandomObjects returns the remaining objects.
-func (c *testCluster) deleteRandomObjects(random *rand.Rand, objects []workload.Object, deletedCount int) []workload.Object {
-	random.Shuffle(len(objects), func(left, right int) { objects[left], objects[right] = objects[right], objects[left] })
+func (c *testCluster) deleteRandomObjects(
+	random *rand.Rand, objects []workload.Object, deletedCount int,
+) []workload.Object {
+	random.Shuffle(len(objects), func(left, right int) {
+		objects[left], objects[right] = objects[right], objects[left]
+	})
 	require.NoError(c.t, c.s3.DeleteObjects(c.ctx, objects[:deletedCount]))
 	return objects[deletedCount:]
 }

@@ -47,7 +47,9 @@ func TestBlockedCohortNeitherFailsNorRevertsAnother(t *testing.T) {
 	}
 	c.limitFreeSpace(0, c.storageNodes[:15]...)
 	convertCohort := func(cohort string) error {
-		started, err := c.admin.StartConversion(c.ctx, waveadmin.ConversionRequest{Profile: narrowProfile, Cohorts: []string{cohort}})
+		started, err := c.admin.StartConversion(c.ctx, waveadmin.ConversionRequest{
+			Profile: narrowProfile, Cohorts: []string{cohort},
+		})
 		require.NoError(t, err)
 		_, err = c.admin.WaitForConversion(c.ctx, started, nil)
 		return err
@@ -69,7 +71,9 @@ func TestNarrowedWritesAreMergedAfterCancellation(t *testing.T) {
 	c.putObjects("after/", []int64{rowSize})
 	require.EqualValues(t, 2*rowSize, c.getStatus().LogicalBytesByProfile["6+3"])
 	c.startNodes(c.storageNodes[0])
-	require.Eventually(t, func() bool { return c.getStatus().LogicalBytesByProfile["12+3"] == 3*rowSize }, testTimeout/2, pollInterval)
+	require.Eventually(t, func() bool {
+		return c.getStatus().LogicalBytesByProfile["12+3"] == 3*rowSize
+	}, testTimeout/2, pollInterval)
 }
 
 // Neither merge reads a data shard, so only the audit of the retire step can find that some are gone.
@@ -97,7 +101,8 @@ func TestCommittedMergeKeepsOldParityWhileNodesAreDown(t *testing.T) {
 		t.Run(string(basis), func(t *testing.T) {
 			c := startCluster(t, newClusterOptions(basis, narrowProfile))
 			objects := c.putObjects("objects/", []int64{rowSize})
-			volume, step := c.findFullWidthVolume(), conversionStep{name: "committed", stage: stageCommitted, hasFiles: hasDeletedNothing}
+			volume := c.findFullWidthVolume()
+			step := conversionStep{name: "committed", stage: stageCommitted, hasFiles: hasDeletedNothing}
 			b := c.setBreakpoint(volume, wideProfile, step.stage, nil)
 			started := c.startConversion(wideProfile)
 			c.waitUntilStep(b, step)
@@ -109,7 +114,8 @@ func TestCommittedMergeKeepsOldParityWhileNodesAreDown(t *testing.T) {
 			c.waitUntil("the retire step waits for the nodes", func() string {
 				summary, err := reporting.CollectSummaries(c.ctx, c.client, c.syncMap(), nil)
 				require.NoError(t, err)
-				require.NotEmpty(t, c.getVolume(volume.ID).Retiring, "the old parity was retired while 4 data shards were unreachable")
+				require.NotEmpty(t, c.getVolume(volume.ID).Retiring,
+					"the old parity was retired while 4 data shards were unreachable")
 				if strings.Contains(summary.Conversion.WaitReason, "is not healthy") {
 					return ""
 				}
@@ -184,7 +190,8 @@ func TestScrubReadsTheParityOfAnUncommittedSplit(t *testing.T) {
 	go func() { pauseResult <- c.admin.PauseConversion(c.ctx) }()
 	c.waitUntil("the tablet has the pause", func() string {
 		clusterMap := c.syncMap()
-		if _, err := reporting.CollectSummaries(c.ctx, c.client, clusterMap, nil); err != nil || !clusterMap.IsVolumePaused(volume) {
+		if _, err := reporting.CollectSummaries(c.ctx, c.client, clusterMap, nil); err != nil ||
+			!clusterMap.IsVolumePaused(volume) {
 			return fmt.Sprint("a running wave, error ", err)
 		}
 		return ""

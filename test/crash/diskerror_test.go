@@ -58,7 +58,10 @@ func TestWaveRepairsAroundFailedDiskOfRunningNode(t *testing.T) {
 		{"all calls on a data node", erasure.Nested, wideProfile, narrowProfile, 6, nil},
 		{"reads", erasure.Nested, wideProfile, narrowProfile, 7, []memfs.Operation{memfs.OperationRead}},
 		{"writes", erasure.Nested, wideProfile, narrowProfile, 13, []memfs.Operation{memfs.OperationWrite}},
-		{"syncs", erasure.Separate, wideProfile, narrowProfile, 14, []memfs.Operation{memfs.OperationSync, memfs.OperationSyncDirectory}},
+		{
+			"syncs", erasure.Separate, wideProfile, narrowProfile, 14,
+			[]memfs.Operation{memfs.OperationSync, memfs.OperationSyncDirectory},
+		},
 	} {
 		if isRaceEnabled && test.operations != nil {
 			continue
@@ -114,7 +117,9 @@ func TestShardThatCannotBePunchedIsRebuilt(t *testing.T) {
 	c := startCluster(t, newClusterOptions(erasure.Nested, narrowProfile))
 	objects := c.putObjects("objects/", slices.Repeat([]int64{rowSize}, 24))
 	files := c.listFileStates()
-	c.listSlotNodes(c.findFullWidthVolume(), 0)[0].shardDisk.SetInjector(func(operation memfs.Operation, path string) error {
+	c.listSlotNodes(c.findFullWidthVolume(), 0)[0].shardDisk.SetInjector(func(
+		operation memfs.Operation, path string,
+	) error {
 		if _, isOld := files[filepath.Base(path)]; isOld && operation == memfs.OperationPunch {
 			return syscall.EIO
 		}
@@ -183,7 +188,8 @@ func (c *testCluster) startWithFailedCall(node *testNode, callIndex int64, errno
 	node.setMetadataInjector(func(_ vfs.FS, operation errorfs.Op) error {
 		// Pebble has read its manifest and logs when it first creates a file. From then on it may answer a failure
 		// with a panic on a goroutine of its own, which would end the process of all nodes.
-		if operation.Kind == errorfs.OpCreate && filepath.Base(filepath.Dir(operation.Path)) == server.MetadataSubdirectory {
+		if operation.Kind == errorfs.OpCreate &&
+			filepath.Base(filepath.Dir(operation.Path)) == server.MetadataSubdirectory {
 			hasPebbleWritten.Store(true)
 		}
 		if hasPebbleWritten.Load() {
@@ -208,7 +214,9 @@ func (c *testCluster) startWithFailedCall(node *testNode, callIndex int64, errno
 		require.ErrorContains(c.t, err, errno.Error(), "call %d", callIndex)
 	}
 	// A real process would release its file locks by exiting.
-	node.metadataDisk = vfstest.CrashClone(node.metadataDisk, vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})
+	node.metadataDisk = vfstest.CrashClone(node.metadataDisk, vfs.CrashCloneCfg{
+		UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0)),
+	})
 	return hasFailedCall
 }
 
@@ -253,7 +261,8 @@ func TestFailureOfAnyCallAtStartDeletesNothing(t *testing.T) {
 			c.s3.Close()
 			// With a bare quorum, no tablet elects a leader if the restarted member has lost its log.
 			c.startWithBareQuorum()
-			require.ElementsMatch(t, slices.Collect(maps.Keys(records)), slices.Collect(maps.Keys(c.syncMap().Nodes)), "node IDs")
+			require.ElementsMatch(t, slices.Collect(maps.Keys(records)),
+				slices.Collect(maps.Keys(c.syncMap().Nodes)), "node IDs")
 			c.verifyWithNodeLosses("after the failed starts", c.findFullWidthVolume().ID, objects)
 		})
 	}
@@ -272,7 +281,8 @@ func TestStatusNamesASlowDisk(t *testing.T) {
 	defer node.shardDisk.SetInjector(nil)
 	c.waitUntil("the status names the node", func() string {
 		require.NoError(t, c.admin.Scrub(c.ctx, true))
-		if warnings := fmt.Sprint(c.getStatus().Warnings); !strings.Contains(warnings, "the disk of node "+node.settings.Name+" is slow") {
+		if warnings := fmt.Sprint(c.getStatus().Warnings); !strings.Contains(warnings,
+			"the disk of node "+node.settings.Name+" is slow") {
 			return warnings
 		}
 		return ""

@@ -30,7 +30,9 @@ func (c *testCluster) collectGarbage() *statusadmin.Status {
 	c.t.Helper()
 	require.NoError(c.t, c.admin.CollectGarbage(c.ctx, true))
 	status := c.getStatus()
-	require.Equal(c.t, statusadmin.PackingStatus{PackedBytes: status.Packing.PackedBytes, CompactedBytes: status.Packing.CompactedBytes}, status.Packing)
+	require.Equal(c.t, statusadmin.PackingStatus{
+		PackedBytes: status.Packing.PackedBytes, CompactedBytes: status.Packing.CompactedBytes,
+	}, status.Packing)
 	return status
 }
 
@@ -52,7 +54,8 @@ func (c *testCluster) waitUntilEmpty(nodes []*testNode) {
 func (c *testCluster) waitForSweeps() {
 	c.t.Helper()
 	c.waitUntil("all nodes are swept", func() string {
-		if nodeCount, err := sweep.CountPending.Call(c.ctx, c.client.Router, metadata.RootTablet, 0); err != nil || nodeCount > 0 {
+		if nodeCount, err := sweep.CountPending.Call(c.ctx, c.client.Router, metadata.RootTablet, 0); err != nil ||
+			nodeCount > 0 {
 			return fmt.Sprintf("%d nodes, error %v", nodeCount, err)
 		}
 		return ""

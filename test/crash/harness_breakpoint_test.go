@@ -88,8 +88,13 @@ func (c *testCluster) newCallBlocker() *callBlocker {
 	return blocker
 }
 
-func (c *testCluster) setBreakpoint(initial *volumemeta.Volume, target erasure.Profile, lastStage stage, shouldBlock func(shardCall) bool) *breakpoint {
-	b := &breakpoint{initial: initial, target: target, lastStage: lastStage, shouldBlock: shouldBlock, record: initial, callBlocker: c.newCallBlocker()}
+func (c *testCluster) setBreakpoint(
+	initial *volumemeta.Volume, target erasure.Profile, lastStage stage, shouldBlock func(shardCall) bool,
+) *breakpoint {
+	b := &breakpoint{
+		initial: initial, target: target, lastStage: lastStage, shouldBlock: shouldBlock, record: initial,
+		callBlocker: c.newCallBlocker(),
+	}
 	for _, node := range c.listNodes() {
 		node.shardDisk.SetInjector(b.interceptShardCall)
 		node.setMetadataInjector(b.interceptMetadataCall)
@@ -131,8 +136,12 @@ func (b *callBlocker) blockCall(isSelected bool) {
 }
 
 func (b *breakpoint) describeShardCall(operation memfs.Operation, name string) (call shardCall, isVolumeShard bool) {
-	isOld := slices.ContainsFunc(b.initial.Shards, func(entry volumemeta.Shard) bool { return getFileName(b.initial, entry) == name })
-	return shardCall{operation, !isOld, strings.Contains(name, "-p0-")}, strings.HasPrefix(name, b.initial.ID.String()+"-")
+	isOld := slices.ContainsFunc(b.initial.Shards, func(entry volumemeta.Shard) bool {
+		return getFileName(b.initial, entry) == name
+	})
+	return shardCall{
+		operation, !isOld, strings.Contains(name, "-p0-"),
+	}, strings.HasPrefix(name, b.initial.ID.String()+"-")
 }
 
 func (b *breakpoint) interceptShardCall(operation memfs.Operation, path string) error {
@@ -160,7 +169,8 @@ func (b *breakpoint) interceptMetadataCall(disk vfs.FS, operation errorfs.Op) er
 }
 
 func isLogSync(operation errorfs.Op) bool {
-	return (operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData) && filepath.Ext(operation.Path) == ".log"
+	return (operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData) &&
+		filepath.Ext(operation.Path) == ".log"
 }
 
 // readWriteAheadLogs returns the batches in Pebble's logs. A log ends at its first error, which is the unwritten tail.

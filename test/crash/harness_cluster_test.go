@@ -51,7 +51,8 @@ var (
 	// mixedSizes have rows of 1, 2, 6, 7 and 12 data slots.
 	mixedSizes = []int64{1, 4097, 6 << 12, 6<<12 + 1, rowSize - 1, rowSize, rowSize + 1, 3*rowSize + 5000, 5 * rowSize}
 
-	// clusterSemaphore bounds the file descriptors of this process, which holds both ends of each cluster's connections.
+	// clusterSemaphore bounds the file descriptors of this process, which holds both ends of each cluster's
+	// connections.
 	clusterSemaphore = make(chan struct{}, 4)
 
 	shouldLogNodes = flag.Bool("log-nodes", false, "print the logs of all nodes")
@@ -82,16 +83,23 @@ type clusterOptions struct {
 // newClusterOptions returns 15 storage nodes, so every volume has a slot on each, and no repair of nodes that are down.
 func newClusterOptions(basis erasure.Basis, profile erasure.Profile) clusterOptions {
 	settings := metadata.NewDefaultSettings()
-	settings.Code.Basis, settings.DefaultProfile, settings.ChunkSize, settings.TabletCount = basis, profile, chunkSize, 1
+	settings.Code.Basis = basis
+	settings.DefaultProfile = profile
+	settings.ChunkSize = chunkSize
+	settings.TabletCount = 1
 	return clusterOptions{
-		storageNodeCount: 15, rackCount: 5, capacityBytes: memfs.DefaultCapacityBytes, linkBandwidth: config.DefaultLinkBandwidth, settings: settings,
+		storageNodeCount: 15, rackCount: 5, capacityBytes: memfs.DefaultCapacityBytes,
+		linkBandwidth: config.DefaultLinkBandwidth, settings: settings,
 	}
 }
 
 // newRepairOptions returns 3 spare storage nodes and 4 tablets, and repairs a node as soon as it is down.
 func newRepairOptions(basis erasure.Basis, profile erasure.Profile) clusterOptions {
 	options := newClusterOptions(basis, profile)
-	options.storageNodeCount, options.rackCount, options.settings.RepairDelay, options.settings.TabletCount = 18, 6, 0, 4
+	options.storageNodeCount = 18
+	options.rackCount = 6
+	options.settings.RepairDelay = 0
+	options.settings.TabletCount = 4
 	return options
 }
 
@@ -141,7 +149,10 @@ func startCluster(t *testing.T, options clusterOptions) *testCluster {
 }
 
 func (c *testCluster) getTarget() workload.Target {
-	return workload.Target{Endpoints: []string{"http://" + c.metadataNodes[0].settings.S3Address}, AccessKey: "access", SecretKey: "secret", Bucket: "bucket"}
+	return workload.Target{
+		Endpoints: []string{"http://" + c.metadataNodes[0].settings.S3Address}, AccessKey: "access",
+		SecretKey: "secret", Bucket: "bucket",
+	}
 }
 
 // initializeCluster starts nodes, and creates the cluster and its bucket.
@@ -151,7 +162,9 @@ func (c *testCluster) initializeCluster(adminSettings config.Admin, nodes []*tes
 	}
 	target := c.getTarget()
 	c.createClients(adminSettings, target)
-	require.NoError(c.t, c.admin.InitializeCluster(c.ctx, configadmin.InitRequest{Settings: c.settings, AccessKey: target.AccessKey, SecretKey: target.SecretKey}))
+	require.NoError(c.t, c.admin.InitializeCluster(c.ctx, configadmin.InitRequest{
+		Settings: c.settings, AccessKey: target.AccessKey, SecretKey: target.SecretKey,
+	}))
 	c.waitUntilReady(nodes)
 	require.NoError(c.t, c.s3.CreateBucket(c.ctx))
 	if c.settings.RangeSplitObjects == 0 {
@@ -167,7 +180,8 @@ func (c *testCluster) createNodes(options clusterOptions) config.Admin {
 	c.t.Cleanup(ports.Close)
 	var names, addresses []string
 	for index := range nodeCount + 1 {
-		names, addresses = append(names, fmt.Sprintf("n%02d", index)), append(addresses, fmt.Sprintf("127.0.0.1:%d", ports.BasePort+index))
+		names = append(names, fmt.Sprintf("n%02d", index))
+		addresses = append(addresses, fmt.Sprintf("127.0.0.1:%d", ports.BasePort+index))
 	}
 	seeds := addresses[:serverCount]
 	for index, name := range names[:nodeCount] {
@@ -175,8 +189,10 @@ func (c *testCluster) createNodes(options clusterOptions) config.Admin {
 			// A cache would hide lost shards from a repeated verification.
 			ReadCacheSize: new(config.Size),
 			Admin:         config.Admin{Seeds: seeds, CredentialsFile: config.GetCredentialsPath(directory, name)},
-			Name:          name, Rack: fmt.Sprint(index % options.rackCount), Cohort: config.DefaultCohort, Directory: "/node",
-			Address: addresses[index], LinkBandwidth: options.linkBandwidth, ReservedSpace: config.Size(options.reservedBytes),
+			Name:          name, Rack: fmt.Sprint(index % options.rackCount), Cohort: config.DefaultCohort,
+			Directory: "/node",
+			Address:   addresses[index], LinkBandwidth: options.linkBandwidth,
+			ReservedSpace: config.Size(options.reservedBytes),
 		})
 		node.shardDisk.SetCapacity(options.capacityBytes)
 		if index < serverCount {
@@ -354,7 +370,9 @@ func selectNodes(nodes ...*testNode) (selector cluster.NodeSelector) {
 }
 
 func (c *testCluster) listRackNodes(rack string) []*testNode {
-	return slices.DeleteFunc(slices.Clone(c.storageNodes), func(node *testNode) bool { return node.settings.Rack != rack })
+	return slices.DeleteFunc(slices.Clone(c.storageNodes), func(node *testNode) bool {
+		return node.settings.Rack != rack
+	})
 }
 
 // loseNodes stops nodes, and waits until all are lost.
@@ -385,8 +403,8 @@ func startHostCluster(t *testing.T, profile erasure.Profile) *testCluster {
 	return c
 }
 
-// breakOutgoingLinks restarts isolated with an IPv6 source address, which reaches no other node. It still answers calls.
-// It returns once the failed calls to callee have put the node into the expected state.
+// breakOutgoingLinks restarts isolated with an IPv6 source address, which reaches no other node. It still answers
+// calls. It returns once the failed calls to callee have put the node into the expected state.
 func (c *testCluster) breakOutgoingLinks(isolated, callee *testNode, expected cluster.NodeState) {
 	c.stopNodes(isolated)
 	isolated.settings.SourceAddress = "::1"

@@ -115,7 +115,8 @@ func (c *testCluster) declareWitnessesLost(voter *testNode) {
 
 // readDurableFile returns the durable content of the file name in the node's directory, or "" if there is none.
 func (node *testNode) readDurableFile(name string) string {
-	file, err := vfstest.CrashClone(node.metadataDisk, vfs.CrashCloneCfg{}).Open(filepath.Join(node.settings.Directory, name))
+	file, err := vfstest.CrashClone(node.metadataDisk,
+		vfs.CrashCloneCfg{}).Open(filepath.Join(node.settings.Directory, name))
 	if err != nil {
 		return ""
 	}

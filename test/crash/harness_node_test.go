@@ -29,7 +29,8 @@ type testNode struct {
 	shardDisk        *memfs.FileSystem
 	metadataDisk     *vfs.MemFS
 	metadataInjector atomic.Pointer[metadataInjector]
-	// metadataCapacityBytes is the size of the metadata disk. While it is 0, the disk has no limit and reports no usage.
+	// metadataCapacityBytes is the size of the metadata disk. While it is 0, the disk has no limit and reports no
+	// usage.
 	metadataCapacityBytes atomic.Int64
 
 	// shardFileSystem, if not nil, is what the server uses instead of shardDisk.
@@ -58,15 +59,16 @@ func (node *testNode) setMetadataInjector(injector metadataInjector) {
 func (node *testNode) startServer() {
 	disk, exited := node.metadataDisk, make(chan error, 1)
 	limited := limitedDisk{vfstest.CloneSafeFS{MemFS: disk}, node}
-	fileSystems := server.FileSystems{Shards: node.shardDisk, Metadata: errorfs.Wrap(limited, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpFileWrite && limited.isFull() {
-			return syscall.ENOSPC
-		}
-		if injector := node.metadataInjector.Load(); injector != nil && *injector != nil {
-			return (*injector)(disk, operation)
-		}
-		return nil
-	}))}
+	fileSystems := server.FileSystems{Shards: node.shardDisk,
+		Metadata: errorfs.Wrap(limited, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileWrite && limited.isFull() {
+				return syscall.ENOSPC
+			}
+			if injector := node.metadataInjector.Load(); injector != nil && *injector != nil {
+				return (*injector)(disk, operation)
+			}
+			return nil
+		}))}
 	if node.shardFileSystem != nil {
 		fileSystems.Shards = node.shardFileSystem
 	}
@@ -114,7 +116,8 @@ func (node *testNode) stopServer() error {
 
 func (node *testNode) hasExited() bool { return len(node.exited) > 0 }
 
-// dropUnsyncedMetadata gives the next start the durable state of the metadata disk. A running server keeps the old disk.
+// dropUnsyncedMetadata gives the next start the durable state of the metadata disk. A running server keeps the old
+// disk.
 func (node *testNode) dropUnsyncedMetadata() {
 	node.metadataDisk = vfstest.CrashClone(node.metadataDisk, vfs.CrashCloneCfg{})
 }
@@ -136,7 +139,8 @@ func (node *testNode) hasShardBytes() bool {
 	return false
 }
 
-// limitedDisk is a disk of 1 GiB, of which other files leave node.metadataCapacityBytes to the metadata and the shards of node.
+// limitedDisk is a disk of 1 GiB, of which other files leave node.metadataCapacityBytes to the metadata and the shards
+// of node.
 type limitedDisk struct {
 	vfs.FS
 	node *testNode
@@ -173,7 +177,8 @@ func (node *testNode) cloneMetadataDisk() *vfs.MemFS {
 func newFailingInjector(operations ...memfs.Operation) memfs.Injector {
 	return func(operation memfs.Operation, _ string) error {
 		// The kernel answers statfs from memory.
-		if operation != memfs.OperationGetDiskSpace && (len(operations) == 0 || slices.Contains(operations, operation)) {
+		if operation != memfs.OperationGetDiskSpace &&
+			(len(operations) == 0 || slices.Contains(operations, operation)) {
 			return syscall.EIO
 		}
 		return nil

@@ -41,7 +41,8 @@ func sumSizes(objects []workload.Object) (byteCount int64) {
 func (c *testCluster) newS3Client() *minio.Core {
 	target := c.getTarget()
 	client, err := minio.NewCore(c.metadataNodes[0].settings.S3Address, &minio.Options{
-		Creds: credentials.NewStaticV4(target.AccessKey, target.SecretKey, ""), Region: "us-east-1", BucketLookup: minio.BucketLookupPath,
+		Creds: credentials.NewStaticV4(target.AccessKey, target.SecretKey, ""), Region: "us-east-1",
+		BucketLookup: minio.BucketLookupPath,
 	})
 	require.NoError(c.t, err)
 	return client
@@ -49,7 +50,8 @@ func (c *testCluster) newS3Client() *minio.Core {
 
 func (c *testCluster) putContent(key string, content []byte) {
 	c.t.Helper()
-	_, err := c.newS3Client().PutObject(c.ctx, c.getTarget().Bucket, key, bytes.NewReader(content), int64(len(content)), "", "", minio.PutObjectOptions{})
+	_, err := c.newS3Client().PutObject(c.ctx, c.getTarget().Bucket, key, bytes.NewReader(content),
+		int64(len(content)), "", "", minio.PutObjectOptions{})
 	require.NoError(c.t, err)
 }
 
@@ -129,7 +131,9 @@ func (c *testCluster) locateRowHolders(object workload.Object) (dataadmin.RowLoc
 	require.NoError(c.t, err)
 	var holders []*testNode
 	for _, chunk := range location.Rows[0].Chunks {
-		holders = append(holders, c.storageNodes[slices.IndexFunc(c.storageNodes, func(node *testNode) bool { return node.settings.Name == chunk.Node })])
+		holders = append(holders, c.storageNodes[slices.IndexFunc(c.storageNodes, func(node *testNode) bool {
+			return node.settings.Name == chunk.Node
+		})])
 	}
 	return location.Rows[0], holders
 }
@@ -146,7 +150,9 @@ func (c *testCluster) moveObjects(objects []workload.Object) {
 
 func (c *testCluster) requireUnreadable(expected []workload.Object) {
 	c.t.Helper()
-	report, err := c.admin.ListDamagedObjects(c.ctx, dataadmin.DamageRequest{MinCondition: redundancy.Degraded, Limit: 1000})
+	report, err := c.admin.ListDamagedObjects(c.ctx, dataadmin.DamageRequest{
+		MinCondition: redundancy.Degraded, Limit: 1000,
+	})
 	require.NoError(c.t, err)
 	var keys, expectedKeys []string
 	for _, object := range report.Objects {

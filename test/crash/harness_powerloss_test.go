@@ -89,7 +89,8 @@ func (c *testCluster) simulatePowerLoss(b *breakpoint, keepsSomeSectors bool) {
 	c.restartAfterPowerLoss(b.callBlocker, keepsSomeSectors)
 }
 
-// restartAfterPowerLoss drops the unsynced data of all disks at one instant, and starts the cluster without background work.
+// restartAfterPowerLoss drops the unsynced data of all disks at one instant, and starts the cluster without background
+// work.
 func (c *testCluster) restartAfterPowerLoss(b *callBlocker, keepsSomeSectors bool) {
 	c.t.Helper()
 	b.blockAllCalls()
@@ -124,7 +125,8 @@ func (c *testCluster) replayJournals() {
 	}
 }
 
-// assertShardsAreDurable checks the files on which record relies. A read cannot see the loss of one while other parity remains.
+// assertShardsAreDurable checks the files on which record relies. A read cannot see the loss of one while other parity
+// remains.
 func (c *testCluster) assertShardsAreDurable(record *volumemeta.Volume) {
 	c.t.Helper()
 	shards, files := record.ListCommittedShards(), c.listFileStates()

@@ -32,12 +32,13 @@ func (c *testCluster) wipeMetadata() {
 	c.t.Helper()
 	c.stopNodes(c.metadataNodes...)
 	for _, node := range c.metadataNodes {
-		require.NoError(c.t, node.metadataDisk.RemoveAll(filepath.Join(node.settings.Directory, server.MetadataSubdirectory)))
+		require.NoError(c.t, node.metadataDisk.RemoveAll(filepath.Join(node.settings.Directory,
+			server.MetadataSubdirectory)))
 	}
 }
 
-// restoreMetadata follows wipeMetadata. It replaces the clients, which have cached the earlier map, and gives the restored
-// cluster a testTimeout of its own.
+// restoreMetadata follows wipeMetadata. It replaces the clients, which have cached the earlier map, and gives the
+// restored cluster a testTimeout of its own.
 func (c *testCluster) restoreMetadata(directory string) *backup.RestoreReport {
 	c.t.Helper()
 	return c.restoreWithMissingNodes(directory, 3)
@@ -65,7 +66,8 @@ func (c *testCluster) startMetadataServers() {
 	c.createClients(settings, c.getTarget())
 	for _, node := range c.metadataNodes {
 		c.waitUntil("node "+node.settings.Name+" answers", func() string {
-			if _, err := membership.InspectNode.Call(c.ctx, c.client.RPC, topology.Peer{Address: node.settings.Address}, metadata.Empty{}); err != nil {
+			if _, err := membership.InspectNode.Call(c.ctx, c.client.RPC,
+				topology.Peer{Address: node.settings.Address}, metadata.Empty{}); err != nil {
 				return err.Error()
 			}
 			return ""
@@ -130,8 +132,10 @@ func (c *testCluster) requireTolerantCompaction(objects []workload.Object, domai
 	require.NoError(c.t, c.admin.Scrub(c.ctx, true))
 	require.Zero(c.t, c.waitUntilHealthy().Packing.DeadBytes)
 	for _, object := range objects[1:] {
-		if volume, _ := c.locateFirstRow(object); !c.syncMap().Restore.Epoch.IsLaterThan(volume.GetShardID(volume.Shards[0])) {
-			require.GreaterOrEqual(c.t, c.syncMap().GetToleratedDomain(volume), domain, "volume %s at %s", volume.ID, volume.Profile)
+		if volume, _ := c.locateFirstRow(object); !c.syncMap().Restore.Epoch.IsLaterThan(
+			volume.GetShardID(volume.Shards[0])) {
+			require.GreaterOrEqual(c.t, c.syncMap().GetToleratedDomain(volume), domain, "volume %s at %s", volume.ID,
+				volume.Profile)
 			require.Nil(c.t, volume.Operation)
 		} else {
 			require.NotEmpty(c.t, volume.Retiring)

@@ -177,7 +177,8 @@ func (c *transferCluster) removeBucket(name string) {
 	c.t.Helper()
 	client := c.core.Client
 	versions := client.ListObjects(c.ctx, name, minio.ListObjectsOptions{WithVersions: true, Recursive: true})
-	for failure := range client.RemoveObjects(c.ctx, name, versions, minio.RemoveObjectsOptions{GovernanceBypass: true}) {
+	for failure := range client.RemoveObjects(c.ctx, name, versions,
+		minio.RemoveObjectsOptions{GovernanceBypass: true}) {
 		require.NoError(c.t, failure.Err)
 	}
 	require.NoError(c.t, client.RemoveBucket(c.ctx, name))
@@ -222,7 +223,8 @@ func (c *transferCluster) waitForTransfers(shuffler *rangestest.Shuffler, addedC
 
 // listKeys fails for a key that is listed twice.
 func (c *transferCluster) listKeys(prefix string) (keys []string) {
-	for object := range c.core.Client.ListObjects(c.ctx, c.bucket, minio.ListObjectsOptions{Prefix: prefix, Recursive: true}) {
+	for object := range c.core.Client.ListObjects(c.ctx, c.bucket,
+		minio.ListObjectsOptions{Prefix: prefix, Recursive: true}) {
 		require.NoError(c.t, object.Err)
 		require.True(c.t, len(keys) == 0 || keys[len(keys)-1] < object.Key, "key %q is out of order", object.Key)
 		keys = append(keys, object.Key)

@@ -42,7 +42,8 @@ func (c *testCluster) listVolumeIDs(tabletID tablet.ID) (ids []shard.VolumeID) {
 	for sequence := range uint32(256) {
 		unpacked := shard.NewVolumeID(uint32(tabletID), sequence+1)
 		for _, id := range []shard.VolumeID{unpacked, unpacked.SetPackedFlag()} {
-			if _, err := volumemeta.GetVolume.Call(c.ctx, c.client.Router, tabletID, id); !errors.Is(err, errkind.NotFound) {
+			if _, err := volumemeta.GetVolume.Call(c.ctx, c.client.Router, tabletID, id); !errors.Is(err,
+				errkind.NotFound) {
 				require.NoError(c.t, err)
 				ids = append(ids, id)
 			}
@@ -84,7 +85,9 @@ func getFileName(volume *volumemeta.Volume, entry volumemeta.Shard) string {
 func (c *testCluster) listSlotNodes(volume *volumemeta.Volume, slots ...int) (nodes []*testNode) {
 	for _, slot := range slots {
 		name := c.client.GetMap().Nodes[volume.ListSlotNodes()[slot]].Name
-		nodes = append(nodes, c.storageNodes[slices.IndexFunc(c.storageNodes, func(node *testNode) bool { return node.settings.Name == name })])
+		nodes = append(nodes, c.storageNodes[slices.IndexFunc(c.storageNodes, func(node *testNode) bool {
+			return node.settings.Name == name
+		})])
 	}
 	return nodes
 }
@@ -97,7 +100,9 @@ func (c *testCluster) setShardInjector(injector memfs.Injector) {
 
 // refuseBackgroundWork fails every audit, write, punch and deletion, so that reads see the files as they are now.
 func refuseBackgroundWork(operation memfs.Operation, _ string) error {
-	if slices.Contains([]memfs.Operation{memfs.OperationSeek, memfs.OperationWrite, memfs.OperationPunch, memfs.OperationRemove}, operation) {
+	if slices.Contains([]memfs.Operation{
+		memfs.OperationSeek, memfs.OperationWrite, memfs.OperationPunch, memfs.OperationRemove,
+	}, operation) {
 		return syscall.EAGAIN
 	}
 	return nil
@@ -123,7 +128,9 @@ func (c *testCluster) verifyWithNodeLosses(description string, id shard.VolumeID
 	c.verifyWithSlotLosses(description, id, objects, worstSlotLosses)
 }
 
-func (c *testCluster) verifyWithSlotLosses(description string, id shard.VolumeID, objects []workload.Object, losses [][]int) {
+func (c *testCluster) verifyWithSlotLosses(
+	description string, id shard.VolumeID, objects []workload.Object, losses [][]int,
+) {
 	c.t.Helper()
 	defer c.resumeBackgroundWork()
 	volume := c.getVolume(id)
@@ -136,7 +143,8 @@ func (c *testCluster) verifyWithSlotLosses(description string, id shard.VolumeID
 		if index == 0 {
 			c.stopNodes(nodes...)
 		}
-		require.NoError(c.t, c.s3.VerifyObjects(c.ctx, objects), "%s, without the nodes of slots %v", description, slots)
+		require.NoError(c.t, c.s3.VerifyObjects(c.ctx, objects), "%s, without the nodes of slots %v",
+			description, slots)
 		if index == 0 {
 			c.startNodes(nodes...)
 		}
@@ -165,13 +173,16 @@ func (c *testCluster) requireOnlyListedFiles(id shard.VolumeID) {
 // verifyWithLossOfAnyNodes reads objects without each group of 3 consecutive running nodes.
 func (c *testCluster) verifyWithLossOfAnyNodes(objects []workload.Object) {
 	c.t.Helper()
-	runningNodes := slices.DeleteFunc(slices.Clone(c.storageNodes), func(node *testNode) bool { return node.cancel == nil })
+	runningNodes := slices.DeleteFunc(slices.Clone(c.storageNodes), func(node *testNode) bool {
+		return node.cancel == nil
+	})
 	for nodes := range slices.Chunk(runningNodes, 3) {
 		c.setShardInjector(refuseBackgroundWork)
 		for _, node := range nodes {
 			node.shardDisk.SetInjector(refuseReadsAndBackgroundWork)
 		}
-		require.NoError(c.t, c.s3.VerifyObjects(c.ctx, objects), "without %d nodes from %s on", len(nodes), nodes[0].settings.Name)
+		require.NoError(c.t, c.s3.VerifyObjects(c.ctx, objects), "without %d nodes from %s on", len(nodes),
+			nodes[0].settings.Name)
 	}
 	c.resumeBackgroundWork()
 }
@@ -219,14 +230,18 @@ func (c *testCluster) removeShardFile(volume *volumemeta.Volume, slot int) {
 // corruptShardBlock takes any shard of volume, also one outside its current layout.
 func (c *testCluster) corruptShardBlock(volume *volumemeta.Volume, entry volumemeta.Shard, block int64) {
 	name := c.syncMap().Nodes[entry.Node].Name
-	node := c.storageNodes[slices.IndexFunc(c.storageNodes, func(node *testNode) bool { return node.settings.Name == name })]
-	require.NoError(c.t, node.shardDisk.CorruptByte(getShardFilePath(node, volume, entry), shardstore.GetBlockOffset(block)))
+	node := c.storageNodes[slices.IndexFunc(c.storageNodes, func(node *testNode) bool {
+		return node.settings.Name == name
+	})]
+	require.NoError(c.t, node.shardDisk.CorruptByte(getShardFilePath(node, volume, entry),
+		shardstore.GetBlockOffset(block)))
 }
 
 // corruptDataBlock changes one byte of a block of the data shard of slot.
 func (c *testCluster) corruptDataBlock(volume *volumemeta.Volume, slot int, block int64) {
 	node := c.listSlotNodes(volume, slot)[0]
-	require.NoError(c.t, node.shardDisk.CorruptByte(getShardFilePath(node, volume, volume.Shards[slot]), shardstore.GetBlockOffset(block)))
+	require.NoError(c.t, node.shardDisk.CorruptByte(getShardFilePath(node, volume, volume.Shards[slot]),
+		shardstore.GetBlockOffset(block)))
 }
 
 // loseBlock corrupts one chunk of a block, stops the nodes of three others, and waits until the repair has committed.

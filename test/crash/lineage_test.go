@@ -79,7 +79,8 @@ func TestSecondGroupDestroysNothing(t *testing.T) {
 	}
 }
 
-// The storage nodes keep running, so the second group needs no audit before it moves rows that the real group still references.
+// The storage nodes keep running, so the second group needs no audit before it moves rows that the real group still
+// references.
 func TestMovesOfSecondGroupDestroyNothing(t *testing.T) {
 	c := startSoleVoterCluster(t)
 	gateway, first, second := c.metadataNodes[0], c.metadataNodes[1], c.metadataNodes[2]
@@ -99,7 +100,8 @@ func TestMovesOfSecondGroupDestroyNothing(t *testing.T) {
 	require.NoError(t, c.admin.CollectGarbage(c.ctx, false))
 	c.waitUntil("the second group has released the old copies, and has tried to delete them", func() string {
 		for _, source := range sources {
-			if _, err := volumemeta.GetVolume.Call(c.ctx, c.client.Router, 1, c.parseVolumeName(source)); !errors.Is(err, errkind.NotFound) {
+			if _, err := volumemeta.GetVolume.Call(c.ctx, c.client.Router, 1,
+				c.parseVolumeName(source)); !errors.Is(err, errkind.NotFound) {
 				return fmt.Sprintf("volume %s, error %v", source, err)
 			}
 		}
@@ -125,7 +127,9 @@ func TestMovesOfSecondGroupDestroyNothing(t *testing.T) {
 func describeMissingRefusal(status *statusadmin.Status, subjects ...string) string {
 	lines := slices.Concat(status.Problems, status.Warnings)
 	for _, subject := range subjects {
-		if !slices.ContainsFunc(lines, func(line string) bool { return strings.Contains(line, subject) && strings.Contains(line, "lineage") }) {
+		if !slices.ContainsFunc(lines, func(line string) bool {
+			return strings.Contains(line, subject) && strings.Contains(line, "lineage")
+		}) {
 			return fmt.Sprintf("no refusal with %q in %q", subject, lines)
 		}
 	}
@@ -226,7 +230,8 @@ func (c *testCluster) requireNoLeader() {
 	calls.Wait()
 }
 
-// probeAfterVoterChange returns after a round of probes from a map in which the root has completed its change to expectedCount voters.
+// probeAfterVoterChange returns after a round of probes from a map in which the root has completed its change to
+// expectedCount voters.
 func (c *testCluster) probeAfterVoterChange(expectedCount int) {
 	c.t.Helper()
 	c.waitUntil("the map has the root's new voters", func() string {
@@ -234,7 +239,8 @@ func (c *testCluster) probeAfterVoterChange(expectedCount int) {
 		if err != nil {
 			return err.Error()
 		}
-		if membership := clusterMap.GetRootRecord().Membership; len(membership.Voters) != expectedCount || len(membership.OutgoingVoters) > 0 {
+		if membership := clusterMap.GetRootRecord().Membership; len(membership.Voters) != expectedCount ||
+			len(membership.OutgoingVoters) > 0 {
 			return fmt.Sprintf("%+v", membership)
 		}
 		return ""
@@ -243,7 +249,8 @@ func (c *testCluster) probeAfterVoterChange(expectedCount int) {
 	require.NoError(c.t, err)
 }
 
-// The second root adds a member at an index beyond the real root's log. Witnesses with that record would make the real members wait for it.
+// The second root adds a member at an index beyond the real root's log. Witnesses with that record would make the real
+// members wait for it.
 func TestRefusedSecondRootLeavesNoRecordThatStopsTheRealOne(t *testing.T) {
 	c := startSoleVoterCluster(t)
 	objects := c.putObjects("early/", smallSizes)
@@ -267,7 +274,8 @@ func TestRealRootStartsOnceTheRecordsOfASecondRootAreDeleted(t *testing.T) {
 	require.NoError(t, c.s3.VerifyObjects(c.ctx, objects))
 }
 
-// runSecondRoot runs a second root, which restarts restartCount times. It leaves the metadata nodes stopped, with the real root's disks.
+// runSecondRoot runs a second root, which restarts restartCount times. It leaves the metadata nodes stopped, with the
+// real root's disks.
 func (c *testCluster) runSecondRoot(restartCount int) {
 	t := c.t
 	gateway, first, second := c.metadataNodes[0], c.metadataNodes[1], c.metadataNodes[2]

@@ -25,7 +25,9 @@ func (c *testCluster) selectFollower() *testNode {
 	require.NoError(c.t, err)
 	candidates := c.metadataNodes[1:]
 	return candidates[slices.IndexFunc(candidates, func(node *testNode) bool {
-		return !slices.ContainsFunc(status.Tablets, func(entry statusadmin.TabletStatus) bool { return entry.Leader == node.settings.Name })
+		return !slices.ContainsFunc(status.Tablets, func(entry statusadmin.TabletStatus) bool {
+			return entry.Leader == node.settings.Name
+		})
 	})]
 }
 
@@ -107,12 +109,14 @@ func TestStopAndDrainKeepWritableNodesAndGateway(t *testing.T) {
 		require.NoError(t, err)
 		return report.GetError()
 	}
-	require.ErrorContains(t, c.admin.StartDrain(c.ctx, selectNodes(c.metadataNodes[0]), false), "no gateway would be left")
+	require.ErrorContains(t, c.admin.StartDrain(c.ctx, selectNodes(c.metadataNodes[0]), false),
+		"no gateway would be left")
 
 	c.removeFreeSpace(c.storageNodes[10:])
 	require.NoError(t, checkStop(c.storageNodes[0], c.storageNodes[14]))
 	require.ErrorContains(t, checkStop(c.storageNodes[:2]...), "writes would be refused")
-	require.ErrorContains(t, c.admin.StartDrain(c.ctx, selectNodes(c.storageNodes[:2]...), false), "writes would be refused")
+	require.ErrorContains(t, c.admin.StartDrain(c.ctx, selectNodes(c.storageNodes[:2]...), false),
+		"writes would be refused")
 
 	c.removeFreeSpace(c.storageNodes[2:10])
 	require.NoError(t, checkStop(c.storageNodes[:2]...), "a full cluster can be maintained")
@@ -131,6 +135,7 @@ func TestRemovalOfDeadNodeKeepsRackToleranceOfWrites(t *testing.T) {
 		}
 		return ""
 	})
-	require.ErrorContains(t, c.admin.RemoveNodes(c.ctx, selectNodes(required), true, false), "would not survive the loss of a rack")
+	require.ErrorContains(t, c.admin.RemoveNodes(c.ctx, selectNodes(required), true, false),
+		"would not survive the loss of a rack")
 	require.NoError(t, c.admin.RemoveNodes(c.ctx, selectNodes(spare), true, false))
 }

@@ -20,7 +20,8 @@ import (
 	"restripe/internal/storage/shardstore/memfs"
 )
 
-// unmountedFileSystem opens another, initially empty directory in place of the shard directory. The journal is unaffected.
+// unmountedFileSystem opens another, initially empty directory in place of the shard directory. The journal is
+// unaffected.
 type unmountedFileSystem struct{ shardstore.FileSystem }
 
 func (fileSystem unmountedFileSystem) OpenDirectory(path string) (shardstore.Directory, error) {
@@ -198,7 +199,9 @@ func TestInitNamesASeedWithShardsOfAnEarlierCluster(t *testing.T) {
 		require.NoError(t, node.formatDisk())
 	}
 	c.startMetadataServers()
-	err := c.admin.InitializeCluster(c.ctx, configadmin.InitRequest{Settings: c.settings, AccessKey: "key", SecretKey: "secret"})
+	err := c.admin.InitializeCluster(c.ctx, configadmin.InitRequest{
+		Settings: c.settings, AccessKey: "key", SecretKey: "secret",
+	})
 	require.ErrorIs(t, err, errkind.Conflict)
 	require.ErrorContains(t, err, "has the identity or the shards of an initialized cluster")
 }

@@ -53,7 +53,11 @@ func hasSyncedRow(files fileCounts) bool {
 }
 
 var moveSteps = []moveStep{
-	{name: "blocks reserved", blocksDestination: func(memfs.Operation, string) bool { return true }, hasFiles: func(files fileCounts) bool { return files.newCount == 0 }},
+	{
+		name: "blocks reserved", blocksDestination: func(memfs.Operation, string) bool {
+			return true
+		}, hasFiles: func(files fileCounts) bool { return files.newCount == 0 },
+	},
 	{name: "row unsynced", blocksDestination: isSync, hasFiles: hasOnlyUnsyncedFiles},
 	{name: "row torn", blocksDestination: isSync, hasFiles: hasOnlyUnsyncedFiles, keepsSomeSectors: true},
 	{
@@ -104,7 +108,8 @@ func (c *testCluster) setMoveBreakpoint(step moveStep) *moveBreakpoint {
 			return nil
 		})
 		node.setMetadataInjector(func(disk vfs.FS, operation errorfs.Op) error {
-			b.blockCall(b.blocksLog != nil && isLogSync(operation) && b.blocksLog(b, readWriteAheadLogs(disk, filepath.Dir(operation.Path))))
+			b.blockCall(b.blocksLog != nil && isLogSync(operation) &&
+				b.blocksLog(b, readWriteAheadLogs(disk, filepath.Dir(operation.Path))))
 			return nil
 		})
 	}
@@ -114,12 +119,15 @@ func (c *testCluster) setMoveBreakpoint(step moveStep) *moveBreakpoint {
 // isSourceFile takes the name of a shard file, or of a volume followed by a hyphen.
 func (b *moveBreakpoint) isSourceFile(name string) bool {
 	fields := strings.SplitAfterN(name, "-", 3)
-	return len(fields) == 3 && slices.ContainsFunc(b.sourceFiles, func(source string) bool { return strings.HasPrefix(source, fields[0]+fields[1]) })
+	return len(fields) == 3 && slices.ContainsFunc(b.sourceFiles, func(source string) bool {
+		return strings.HasPrefix(source, fields[0]+fields[1])
+	})
 }
 
 // containsVolumeKey reports whether log has prefix, followed by the ID of a volume of tablet 1 that isSelected accepts.
 func containsVolumeKey(log, prefix []byte, isSelected func(shard.VolumeID) bool) bool {
-	for _, remainder, isFound := bytes.Cut(log, prefix); isFound && len(remainder) >= 8; _, remainder, isFound = bytes.Cut(remainder, prefix) {
+	for _, remainder, isFound := bytes.Cut(log, prefix); isFound &&
+		len(remainder) >= 8; _, remainder, isFound = bytes.Cut(remainder, prefix) {
 		if id := shard.VolumeID(binary.BigEndian.Uint64(remainder)); id.GetTablet() == 1 && isSelected(id) {
 			return true
 		}
@@ -127,14 +135,19 @@ func containsVolumeKey(log, prefix []byte, isSelected func(shard.VolumeID) bool)
 	return false
 }
 
-// hasSwap looks for the extent record of an old copy. Its content ID is zero, and its body ID starts with the destination.
+// hasSwap looks for the extent record of an old copy. Its content ID is zero, and its body ID starts with the
+// destination.
 func (b *moveBreakpoint) hasSwap(log []byte) bool {
-	return containsVolumeKey(log, append([]byte{'e'}, make([]byte, 16)...), func(id shard.VolumeID) bool { return !b.isSourceFile(id.String() + "-") })
+	return containsVolumeKey(log, append([]byte{'e'}, make([]byte, 16)...), func(id shard.VolumeID) bool {
+		return !b.isSourceFile(id.String() + "-")
+	})
 }
 
 // hasRelease looks for a freed row of a source.
 func (b *moveBreakpoint) hasRelease(log []byte) bool {
-	return containsVolumeKey(log, []byte{'f'}, func(id shard.VolumeID) bool { return b.isSourceFile(id.String() + "-") })
+	return containsVolumeKey(log, []byte{'f'}, func(id shard.VolumeID) bool {
+		return b.isSourceFile(id.String() + "-")
+	})
 }
 
 func (c *testCluster) waitUntilMoveStep(b *moveBreakpoint) {
@@ -143,7 +156,9 @@ func (c *testCluster) waitUntilMoveStep(b *moveBreakpoint) {
 		b.mutex.Lock()
 		blockedCallCount := b.blockedCallCount
 		b.mutex.Unlock()
-		files := c.countFiles(len(b.sourceFiles), func(name string) (isNew, isCounted bool) { return !b.isSourceFile(name), strings.HasPrefix(name, "1-") })
+		files := c.countFiles(len(b.sourceFiles), func(name string) (isNew, isCounted bool) {
+			return !b.isSourceFile(name), strings.HasPrefix(name, "1-")
+		})
 		if blockedCallCount > 0 && b.hasFiles(files) {
 			return ""
 		}
@@ -157,7 +172,8 @@ func TestPowerLossAtEveryMoveStepLosesNoDataAndLeavesNoDeletedByte(t *testing.T)
 	for _, kind := range []string{"packing", "compaction"} {
 		for _, step := range moveSteps {
 			// The kinds differ only in what the swap and the release do to the sources.
-			if kind == "compaction" && !step.isSwapped && step.name != "row synced" || isRaceEnabled && step.name != "swapped" {
+			if kind == "compaction" && !step.isSwapped && step.name != "row synced" ||
+				isRaceEnabled && step.name != "swapped" {
 				continue
 			}
 			t.Run(kind+"/"+step.name, func(t *testing.T) {
@@ -174,7 +190,8 @@ func TestPowerLossAtEveryMoveStepLosesNoDataAndLeavesNoDeletedByte(t *testing.T)
 				c.waitUntilMoveStep(b)
 				c.restartAfterPowerLoss(b.callBlocker, step.keepsSomeSectors)
 				volumes := c.listObjectVolumes(objects...)
-				require.Equal(t, step.isSwapped, !slices.Equal(sources, volumes), "the objects were in %v, and are in %v", sources, volumes)
+				require.Equal(t, step.isSwapped, !slices.Equal(sources, volumes),
+					"the objects were in %v, and are in %v", sources, volumes)
 				c.verifyWithLossOfAnyNodes(objects)
 
 				require.NotEmpty(t, c.findMarker())
@@ -183,9 +200,11 @@ func TestPowerLossAtEveryMoveStepLosesNoDataAndLeavesNoDeletedByte(t *testing.T)
 				require.Empty(t, c.findMarker(), "deleted bytes remain")
 				volumes = c.listObjectVolumes(objects...)
 				require.Len(t, volumes, 1)
-				require.True(t, strings.HasSuffix(volumes[0], shard.PackedSuffix), "volume %s is not packed", volumes[0])
+				require.True(t, strings.HasSuffix(volumes[0], shard.PackedSuffix),
+					"volume %s is not packed", volumes[0])
 				for _, name := range c.listShardFileNames() {
-					require.True(t, strings.HasPrefix(name, volumes[0]+"-"), "shard %s remains beside volume %s", name, volumes[0])
+					require.True(t, strings.HasPrefix(name, volumes[0]+"-"), "shard %s remains beside volume %s",
+						name, volumes[0])
 				}
 				c.verifyWithLossOfAnyNodes(objects)
 			})
@@ -193,7 +212,8 @@ func TestPowerLossAtEveryMoveStepLosesNoDataAndLeavesNoDeletedByte(t *testing.T)
 	}
 }
 
-// The object exceeds what the gateway and the sockets buffer, so the reader needs its rows after they have been deleted.
+// The object exceeds what the gateway and the sockets buffer, so the reader needs its rows after they have been
+// deleted.
 func TestSlowReaderFollowsMovesOfPinnedGarbage(t *testing.T) {
 	c := startCluster(t, newClusterOptions(erasure.Nested, wideProfile))
 	content := make([]byte, 200*rowSize+5000)
@@ -207,7 +227,9 @@ func TestSlowReaderFollowsMovesOfPinnedGarbage(t *testing.T) {
 	c.deleteKey(markedKey)
 	require.NoError(t, c.admin.CollectGarbage(c.ctx, true))
 	for _, name := range c.listShardFileNames() {
-		require.False(t, slices.ContainsFunc(sources, func(source string) bool { return strings.HasPrefix(name, source+"-") }), "shard %s has not been compacted", name)
+		require.False(t, slices.ContainsFunc(sources, func(source string) bool {
+			return strings.HasPrefix(name, source+"-")
+		}), "shard %s has not been compacted", name)
 	}
 	received, err := io.ReadAll(body)
 	require.NoError(t, err)
@@ -323,10 +345,13 @@ func TestPlannedHandoverMovesNoRowTwiceAndAddsNoWork(t *testing.T) {
 	require.NoError(t, c.s3.VerifyObjects(c.ctx, slices.Concat(objects, laterObjects)))
 }
 
-// startStalledConversion first stops a node on which every volume has a shard, so that none converts to a weaker profile.
+// startStalledConversion first stops a node on which every volume has a shard, so that none converts to a weaker
+// profile.
 func (c *testCluster) startStalledConversion(target erasure.Profile) {
 	c.stopNodes(c.storageNodes[0])
-	require.Eventually(c.t, func() bool { return !c.getNodeRecord(c.storageNodes[0]).IsUpStorage() }, testTimeout/2, pollInterval)
+	require.Eventually(c.t, func() bool {
+		return !c.getNodeRecord(c.storageNodes[0]).IsUpStorage()
+	}, testTimeout/2, pollInterval)
 	c.startConversion(target)
 }
 
@@ -344,7 +369,9 @@ func TestPackingKeepsTheProfileDuringAPause(t *testing.T) {
 				c.deleteKey(objects[0].Key)
 				objects = objects[1:]
 				c.collectGarbage()
-				require.Equal(t, map[string]int64{"6+3": int64(len(objects)) * chunkSize / 2}, c.getStatus().LogicalBytesByProfile)
+				require.Equal(t, map[string]int64{
+					"6+3": int64(len(objects)) * chunkSize / 2,
+				}, c.getStatus().LogicalBytesByProfile)
 				require.Equal(t, cluster.WavePaused, c.syncMap().Wave.State)
 			}
 		})
@@ -370,7 +397,9 @@ func TestRunningMoveDoesNotApplyAStoppedWave(t *testing.T) {
 			b.releaseCalls()
 			c.startNodes(c.storageNodes[0])
 			c.waitUntilHealthy()
-			require.Eventually(t, func() bool { return c.getStatus().Packing.PackedBytes > 0 }, testTimeout/2, pollInterval)
+			require.Eventually(t, func() bool {
+				return c.getStatus().Packing.PackedBytes > 0
+			}, testTimeout/2, pollInterval)
 			require.Zero(t, c.getStatus().LogicalBytesByProfile["6+2"])
 		})
 	}

@@ -44,7 +44,8 @@ func listConversionSteps(basis erasure.Basis, source, target erasure.Profile) []
 		}, conversionStep{
 			name: "parity unsynced", stage: stagePending, shouldBlock: isNewShardSync, hasFiles: hasOnlyUnsyncedFiles,
 		}, conversionStep{
-			name: "parity torn", stage: stagePending, shouldBlock: isNewShardSync, hasFiles: hasOnlyUnsyncedFiles, keepsSomeSectors: true,
+			name: "parity torn", stage: stagePending, shouldBlock: isNewShardSync, hasFiles: hasOnlyUnsyncedFiles,
+			keepsSomeSectors: true,
 		})
 	}
 	if slices.Contains(built, 0) {
@@ -67,7 +68,9 @@ func listConversionSteps(basis erasure.Basis, source, target erasure.Profile) []
 		return steps
 	}
 	return append(steps, conversionStep{
-		name: "some parity deleted", stage: stageRetired, hasFiles: func(files fileCounts) bool { return files.deletedCount > 0 },
+		name: "some parity deleted", stage: stageRetired, hasFiles: func(files fileCounts) bool {
+			return files.deletedCount > 0
+		},
 		shouldBlock: func(call shardCall) bool {
 			return call.operation == memfs.OperationRemove && !call.isNew && !call.isFirstParity
 		},
@@ -91,7 +94,8 @@ func TestPowerLossAtEveryStepWithAFourthParityLosesNoData(t *testing.T) {
 	markParallel(t)
 	fourParities := erasure.Profile{DataCount: 12, ParityCount: 4}
 	conversions := [][2]erasure.Profile{
-		{narrowProfile, fourParities}, {fourParities, narrowProfile}, {wideProfile, fourParities}, {fourParities, wideProfile},
+		{narrowProfile, fourParities}, {fourParities, narrowProfile}, {wideProfile, fourParities},
+		{fourParities, wideProfile},
 	}
 	for _, basis := range bases {
 		for index, profiles := range conversions {

@@ -25,11 +25,16 @@ import (
 
 func TestRepairReadsFromAnExcludedNodeBesideThreeLosses(t *testing.T) {
 	options := newRepairOptions(erasure.Nested, wideProfile)
-	options.storageNodeCount, options.rackCount, options.settings.TabletCount, options.settings.RepairDelay = 25, 5, 1, time.Hour
+	options.storageNodeCount = 25
+	options.rackCount = 5
+	options.settings.TabletCount = 1
+	options.settings.RepairDelay = time.Hour
 	c := startCluster(t, options)
 	objects, volume, _ := c.putSealedRow()
 	nodes := c.listSlotNodes(volume, 0, 1, 2, 3, 4, 5)
-	otherRackIndex := 3 + slices.IndexFunc(nodes[3:], func(node *testNode) bool { return node.settings.Rack != nodes[1].settings.Rack })
+	otherRackIndex := 3 + slices.IndexFunc(nodes[3:], func(node *testNode) bool {
+		return node.settings.Rack != nodes[1].settings.Rack
+	})
 	c.stopNodes(nodes[1], nodes[2], nodes[otherRackIndex])
 	c.breakOutgoingLinks(nodes[0], c.metadataNodes[0], cluster.NodeDown)
 	c.settings.RepairDelay = 0
@@ -69,7 +74,8 @@ func TestBlockIsDecodedAlthoughItsFirstTargetHasABrokenLink(t *testing.T) {
 			c := startCluster(t, newSparelessOptions())
 			objects, volume, block := c.putSealedRow()
 			if node := c.listSlotNodes(volume, 1)[0]; scenario.lacksChecksum {
-				require.NoError(t, node.shardDisk.CorruptByte(getShardFilePath(node, volume, volume.Shards[1]), block*checksumEntrySize))
+				require.NoError(t, node.shardDisk.CorruptByte(getShardFilePath(node, volume, volume.Shards[1]),
+					block*checksumEntrySize))
 			}
 			for slot := range 4 {
 				c.corruptDataBlock(volume, slot, block)
@@ -106,7 +112,10 @@ func TestBlockIsDecodedAlthoughItsFirstTargetHasABrokenLink(t *testing.T) {
 func TestRepairDecodesACorruptBlockFromAnExcludedNodeBesideTwoLosses(t *testing.T) {
 	const readDelay = 1500 * time.Millisecond
 	options := newRepairOptions(erasure.Nested, wideProfile)
-	options.storageNodeCount, options.rackCount, options.settings.TabletCount, options.settings.RepairDelay = 25, 5, 1, time.Hour
+	options.storageNodeCount = 25
+	options.rackCount = 5
+	options.settings.TabletCount = 1
+	options.settings.RepairDelay = time.Hour
 	c := startCluster(t, options)
 	objects, volume, block := c.putSealedRow()
 	nodes := c.listSlotNodes(volume, 0, 1, 2, 3)
@@ -124,7 +133,9 @@ func TestRepairDecodesACorruptBlockFromAnExcludedNodeBesideTwoLosses(t *testing.
 	require.NoError(t, c.admin.UpdateSettings(c.ctx, c.settings))
 	c.waitUntil("all blocks of the lost slots and of the corrupt shard are rebuilt", func() string {
 		clusterMap, current := c.syncMap(), c.getVolume(volume.ID)
-		healthy := slices.DeleteFunc(slices.Clone(current.Shards), func(entry volumemeta.Shard) bool { return !clusterMap.IsShardHealthy(entry) })
+		healthy := slices.DeleteFunc(slices.Clone(current.Shards), func(entry volumemeta.Shard) bool {
+			return !clusterMap.IsShardHealthy(entry)
+		})
 		if len(healthy) < len(current.Shards) || len(current.UndecodableBlocks) > 0 {
 			return fmt.Sprintf("%d healthy shards, undecodable blocks %v", len(healthy), current.UndecodableBlocks)
 		}
@@ -177,7 +188,9 @@ func TestRepairReplacesATargetWithASlowDisk(t *testing.T) {
 func TestRepairDoesNotWaitForTheSlowTargetThatItReplaces(t *testing.T) {
 	const leaderCallTimeout = time.Minute
 	markParallel(t)
-	for name, firstOperation := range map[string]memfs.Operation{"creation": memfs.OperationOpen, "write": memfs.OperationWrite} {
+	for name, firstOperation := range map[string]memfs.Operation{
+		"creation": memfs.OperationOpen, "write": memfs.OperationWrite,
+	} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, newRepairOptions(erasure.Nested, wideProfile))
 			objects, volume, _ := c.putSealedRow()
@@ -187,7 +200,8 @@ func TestRepairDoesNotWaitForTheSlowTargetThatItReplaces(t *testing.T) {
 			defer releaseDisk()
 			for _, node := range slices.DeleteFunc(slices.Clone(c.storageNodes), (*testNode).hasShardBytes) {
 				node.shardDisk.SetInjector(func(operation memfs.Operation, path string) error {
-					isFirst := operation == firstOperation && strings.Contains(path, volume.ID.String()) && slowNode.CompareAndSwap(nil, node)
+					isFirst := operation == firstOperation && strings.Contains(path, volume.ID.String()) &&
+						slowNode.CompareAndSwap(nil, node)
 					if isFirst || operation == memfs.OperationRemove && slowNode.Load() == node {
 						<-diskCtx.Done()
 					}
@@ -214,7 +228,9 @@ func TestRepairKeepsTheSlowTargetThatRackToleranceNeeds(t *testing.T) {
 	// The disk counts as slow after 4 to 5 seconds, and as hung after 10.
 	const diskDelay = 6500 * time.Millisecond
 	markParallel(t)
-	for name, slowOperation := range map[string]memfs.Operation{"creation": memfs.OperationOpen, "write": memfs.OperationWrite} {
+	for name, slowOperation := range map[string]memfs.Operation{
+		"creation": memfs.OperationOpen, "write": memfs.OperationWrite,
+	} {
 		t.Run(name, func(t *testing.T) {
 			options := newRepairOptions(erasure.Nested, wideProfile)
 			options.storageNodeCount, options.rackCount, options.settings.TabletCount = 17, 5, 1
@@ -230,7 +246,9 @@ func TestRepairKeepsTheSlowTargetThatRackToleranceNeeds(t *testing.T) {
 				return nil
 			})
 			clusterMap := c.syncMap()
-			slot := slices.IndexFunc(volume.Shards, func(entry volumemeta.Shard) bool { return clusterMap.Nodes[entry.Node].Rack == spare.settings.Rack })
+			slot := slices.IndexFunc(volume.Shards, func(entry volumemeta.Shard) bool {
+				return clusterMap.Nodes[entry.Node].Rack == spare.settings.Rack
+			})
 			c.loseNodes(c.listSlotNodes(volume, slot)...)
 			c.waitUntilShardReplaced(volume, slot)
 			rebuilt := c.getVolume(volume.ID).Shards[slot]
@@ -251,9 +269,13 @@ func (c *testCluster) waitUntilShardReplaced(volume *volumemeta.Volume, slot int
 
 // writeForeignBlock replaces a block of a data shard with random bytes that have valid checksums.
 func (c *testCluster) writeForeignBlock(volume *volumemeta.Volume, slot int, block int64) {
-	node, id, ranges := c.listSlotNodes(volume, slot)[0], volume.GetShardID(volume.Shards[slot]), shard.NewRanges(block, 1)
+	node := c.listSlotNodes(volume, slot)[0]
+	id := volume.GetShardID(volume.Shards[slot])
+	ranges := shard.NewRanges(block, 1)
 	c.stopNodes(node)
-	store, err := shardstore.Open(shardstore.Options{Directory: filepath.Dir(getShardFilePath(node, volume, volume.Shards[slot])), FileSystem: node.shardDisk})
+	store, err := shardstore.Open(shardstore.Options{
+		Directory: filepath.Dir(getShardFilePath(node, volume, volume.Shards[slot])), FileSystem: node.shardDisk,
+	})
 	require.NoError(c.t, err)
 	chunk := make(shard.Buffer, shard.GetBufferSize(1))
 	_, _ = rand.Read(chunk)
@@ -303,7 +325,8 @@ func TestVolumeIsScrubbedWhileItsRepairIsBlocked(t *testing.T) {
 	c.waitUntilLost(lostNode)
 	for slot := range 3 {
 		c.corruptDataBlock(volume, slot, block)
-		require.ErrorContains(t, c.admin.Scrub(c.ctx, true), "no node with free space", "the lost shard cannot be verified")
+		require.ErrorContains(t, c.admin.Scrub(c.ctx, true), "no node with free space",
+			"the lost shard cannot be verified")
 		require.NotEqual(t, volume.Shards[slot].Number, c.getVolume(volume.ID).Shards[slot].Number)
 	}
 	require.NoError(t, c.s3.VerifyObjects(c.ctx, objects))

@@ -38,7 +38,9 @@ func (c *testCluster) partitionByReadability(objects []workload.Object) (readabl
 			unreadable, expectedKeys = append(unreadable, object), append(expectedKeys, object.Key)
 		}
 	}
-	report, err := c.admin.ListDamagedObjects(c.ctx, dataadmin.DamageRequest{MinCondition: redundancy.Unverified, Limit: len(objects)})
+	report, err := c.admin.ListDamagedObjects(c.ctx, dataadmin.DamageRequest{
+		MinCondition: redundancy.Unverified, Limit: len(objects),
+	})
 	require.NoError(c.t, err)
 	for _, object := range report.Objects {
 		listedKeys = append(listedKeys, object.Key)
@@ -65,10 +67,12 @@ func TestUndecodableBlockIsSkippedAndDecodedAfterANodeReturns(t *testing.T) {
 	require.ErrorContains(t, c.admin.Scrub(c.ctx, true), "1 block cannot be decoded")
 	require.NoError(t, c.admin.FreeGarbage(c.ctx, true))
 	require.NoError(t, c.admin.WaitUntilHealthy(c.ctx))
-	require.Equal(t, shardCount, c.getVolume(volume.ID).ShardCount, "a read, a scrub or an audit has taken the skipped block for new damage")
+	require.Equal(t, shardCount, c.getVolume(volume.ID).ShardCount,
+		"a read, a scrub or an audit has taken the skipped block for new damage")
 	selector := cluster.NodeSelector{Names: []string{lostNodes[0].settings.Name}}
 	require.ErrorContains(t, c.admin.RemoveNodes(c.ctx, selector, true, true), "undecodable blocks")
-	preview, err := reporting.CollectPreviews(c.ctx, c.client, c.syncMap(), reporting.PreviewRequest{Nodes: volume.ListSlotNodes()[4:5]})
+	preview, err := reporting.CollectPreviews(c.ctx, c.client, c.syncMap(),
+		reporting.PreviewRequest{Nodes: volume.ListSlotNodes()[4:5]})
 	require.NoError(t, err)
 	require.Equal(t, 1, preview.Refusals.VolumeCount, "a stop of a node with a remaining chunk")
 
@@ -109,7 +113,8 @@ func TestRowThatMostShardsLackCostsOnlyItsObject(t *testing.T) {
 		require.NoError(t, err)
 		file, err := directory.OpenFile(getFileName(volume, entry), shardstore.OpenExisting)
 		require.NoError(t, err)
-		require.NoError(t, errors.Join(file.PunchHole(shardstore.GetBlockOffset(block), chunkSize), file.Sync(), file.Close(), directory.Close()))
+		require.NoError(t, errors.Join(file.PunchHole(shardstore.GetBlockOffset(block), chunkSize), file.Sync(),
+			file.Close(), directory.Close()))
 	}
 	c.startNodes(c.storageNodes...)
 	require.NoError(t, c.admin.WaitUntilHealthy(c.ctx))
@@ -123,7 +128,8 @@ func TestReadableRowWithoutChecksumsRegainsItsRedundancy(t *testing.T) {
 	objects, volume, block := c.putSealedRow()
 	nodes := c.listSlotNodes(volume, 0, 1, 2, 12)
 	const checksumEntrySize = 16
-	require.NoError(t, nodes[0].shardDisk.CorruptByte(getShardFilePath(nodes[0], volume, volume.Shards[0]), block*checksumEntrySize))
+	require.NoError(t, nodes[0].shardDisk.CorruptByte(getShardFilePath(nodes[0], volume, volume.Shards[0]),
+		block*checksumEntrySize))
 	c.stopNodes(nodes[1:]...)
 	for _, node := range nodes[1:] {
 		c.waitUntilLost(node)
@@ -138,7 +144,9 @@ func TestListingOfDamagedObjectsCountsSilentNodesAsDown(t *testing.T) {
 	filter := reporting.DamageFilter{SilentNodes: volume.ListSlotNodes()[:4], MinCondition: redundancy.Unreadable}
 	bucket, err := bucketmeta.GetBucket.Call(c.ctx, c.client.Router, metadata.RootTablet, c.getTarget().Bucket)
 	require.NoError(t, err)
-	query := reporting.DamageQuery{DamageFilter: filter, ContentSpan: metadata.ContentSpan{Bucket: bucket.ID}, Limit: 10}
+	query := reporting.DamageQuery{
+		DamageFilter: filter, ContentSpan: metadata.ContentSpan{Bucket: bucket.ID}, Limit: 10,
+	}
 	page, err := reporting.ListDamagedObjects.Call(c.ctx, c.client.Router, 1, query)
 	require.NoError(t, err)
 	require.Len(t, page.Objects, 1)
@@ -165,7 +173,9 @@ func TestNarrowRowsAreRepairedBesideRowsThatLackTooManyShards(t *testing.T) {
 	narrow := c.putObjects("narrow/", slices.Repeat([]int64{chunkSize + 1}, 40))
 	require.NoError(t, c.admin.FreeGarbage(c.ctx, true))
 	wideVolumes := c.listVolumeNames(wide)
-	index := slices.IndexFunc(narrow, func(object workload.Object) bool { return wideVolumes[c.listObjectVolumes(object)[0]] })
+	index := slices.IndexFunc(narrow, func(object workload.Object) bool {
+		return wideVolumes[c.listObjectVolumes(object)[0]]
+	})
 	require.NotEqual(t, -1, index)
 	volume, _ := c.locateFirstRow(narrow[index])
 	nodes := c.listSlotNodes(volume, 0, 9, 10, 11)
@@ -214,7 +224,8 @@ func TestAuditFindsAbsentChecksumPage(t *testing.T) {
 	require.NoError(t, err)
 	file, err := directory.OpenFile(getFileName(volume, entry), shardstore.OpenExisting)
 	require.NoError(t, err)
-	require.NoError(t, errors.Join(file.PunchHole(0, shardstore.GetBlockOffset(0)), file.Sync(), file.Close(), directory.Close()))
+	require.NoError(t, errors.Join(file.PunchHole(0, shardstore.GetBlockOffset(0)), file.Sync(), file.Close(),
+		directory.Close()))
 	c.startNodes(node)
 	c.waitUntilHealthy()
 	require.NotEqual(t, entry.Number, c.getVolume(volume.ID).Shards[12].Number)
@@ -333,7 +344,8 @@ func TestParityBesideABlockedStripeIsScrubbed(t *testing.T) {
 	c.loseSlots(volume.ID, 12)
 	findStripeParity := func() (parity volumemeta.Shard, isFound bool) {
 		for _, entry := range c.getVolume(volume.ID).Retiring {
-			if entry.Number >= volume.ShardCount && entry.Role == erasure.NewParityRole(0, 0, 6) && entry.Damage == volumemeta.Intact {
+			if entry.Number >= volume.ShardCount && entry.Role == erasure.NewParityRole(0, 0, 6) &&
+				entry.Damage == volumemeta.Intact {
 				return entry, true
 			}
 		}
@@ -364,7 +376,8 @@ func TestOnlyUnreadablePartsOfADamagedPackedRowAreLost(t *testing.T) {
 		key := fmt.Sprint("upload/", index)
 		uploadID, err := client.NewMultipartUpload(c.ctx, bucket, key, minio.PutObjectOptions{})
 		require.NoError(t, err)
-		part, err := client.PutObjectPart(c.ctx, bucket, key, uploadID, 1, bytes.NewReader(content), partSize, minio.PutObjectPartOptions{})
+		part, err := client.PutObjectPart(c.ctx, bucket, key, uploadID, 1, bytes.NewReader(content), partSize,
+			minio.PutObjectPartOptions{})
 		require.NoError(t, err)
 		uploadIDs[key], parts = uploadID, []minio.CompletePart{{PartNumber: 1, ETag: part.ETag}}
 	}
@@ -402,5 +415,7 @@ func TestOnlyUnreadablePartsOfADamagedPackedRowAreLost(t *testing.T) {
 		require.NoError(t, errors.Join(err, body.Close()))
 		require.Equal(t, content, stored)
 	}
-	require.True(t, lostCount >= 3 && lostCount <= 8, "%d parts are lost, and each of the 4 corrupt blocks has 1 or 2 members, of which one may be the object", lostCount)
+	require.True(t, lostCount >= 3 && lostCount <= 8,
+		"%d parts are lost, and each of the 4 corrupt blocks has 1 or 2 members, of which one may be the object",
+		lostCount)
 }

@@ -87,16 +87,19 @@ func TestServersOfALaterRestoreRefuseEveryWriteOfAnEarlierOne(t *testing.T) {
 		_, err := membership.BeginRestore.Call(c.ctx, c.client.RPC, member, laterEpoch)
 		require.NoError(t, err)
 	}
-	assert.ErrorIs(t, tablet.BootstrapInEpoch(c.ctx, c.client.RPC, metadata.RootTablet, members, earlierEpoch), tablet.ErrOtherRestoreEpoch)
+	assert.ErrorIs(t, tablet.BootstrapInEpoch(c.ctx, c.client.RPC, metadata.RootTablet, members, earlierEpoch),
+		tablet.ErrOtherRestoreEpoch)
 	require.NoError(t, tablet.BootstrapInEpoch(c.ctx, c.client.RPC, metadata.RootTablet, members, laterEpoch))
 
 	router := routing.NewRouter(c.client.RPC, func(tablet.ID) []topology.Peer { return members })
 	router.SetOutageTimeout(testTimeout)
-	_, err := metadata.RestoreRecords.Call(c.ctx, router, metadata.RootTablet, metadata.RestoreBatch{Epoch: earlierEpoch})
+	_, err := metadata.RestoreRecords.Call(c.ctx, router, metadata.RootTablet,
+		metadata.RestoreBatch{Epoch: earlierEpoch})
 	assert.ErrorIs(t, err, tablet.ErrOtherRestoreEpoch)
 	config := clusterMap.Config
 	config.Restore.Epoch = earlierEpoch
-	_, err = membership.FinishRestore.Call(c.ctx, router, metadata.RootTablet, membership.RestoredMap{Map: cluster.Delta{Config: &config}})
+	_, err = membership.FinishRestore.Call(c.ctx, router, metadata.RootTablet,
+		membership.RestoredMap{Map: cluster.Delta{Config: &config}})
 	assert.ErrorIs(t, err, tablet.ErrOtherRestoreEpoch)
 	_, err = metadata.RestoreRecords.Call(c.ctx, router, metadata.RootTablet, metadata.RestoreBatch{Epoch: laterEpoch})
 	require.NoError(t, err)
@@ -111,7 +114,8 @@ func TestBackupThatIsSuspendedBeforeItsLastExportFailsAfterARestore(t *testing.T
 	reportSuspension := sync.OnceFunc(func() { close(suspended) })
 	// A backup creates the file of the root directly before its last export.
 	backupCtx := hookContext{t.Context(), func() {
-		if paths, _ := filepath.Glob(filepath.Join(directory, fmt.Sprintf("tablet-%d.*", metadata.RootTablet))); len(paths) > 0 {
+		if paths, _ := filepath.Glob(filepath.Join(directory,
+			fmt.Sprintf("tablet-%d.*", metadata.RootTablet))); len(paths) > 0 {
 			reportSuspension()
 			<-restoreCtx.Done()
 		}
@@ -253,8 +257,11 @@ func (c *testCluster) waitUntilAnnounced(node *testNode) {
 	c.t.Helper()
 	c.waitUntil("node "+node.settings.Name+" is announced", func() string {
 		for _, seed := range c.metadataNodes {
-			state, err := membership.InspectNode.Call(c.ctx, c.client.RPC, topology.Peer{Address: seed.settings.Address}, metadata.Empty{})
-			if err == nil && slices.ContainsFunc(state.AnnouncedNodes, func(peer topology.Peer) bool { return peer.Address == node.settings.Address }) {
+			state, err := membership.InspectNode.Call(c.ctx, c.client.RPC,
+				topology.Peer{Address: seed.settings.Address}, metadata.Empty{})
+			if err == nil && slices.ContainsFunc(state.AnnouncedNodes, func(peer topology.Peer) bool {
+				return peer.Address == node.settings.Address
+			}) {
 				return ""
 			}
 		}
@@ -269,7 +276,8 @@ func TestRestoreIgnoresNodeThatWasRemovedBeforeTheBackup(t *testing.T) {
 	_, holders := c.locateRowHolders(objects[0])
 	removed := holders[0]
 	c.waitUntil("the node knows that it has joined", func() string {
-		reply, err := liveness.ProbeNode.Call(c.ctx, c.client.RPC, topology.Peer{Address: removed.settings.Address}, liveness.ProbeRequest{})
+		reply, err := liveness.ProbeNode.Call(c.ctx, c.client.RPC, topology.Peer{Address: removed.settings.Address},
+			liveness.ProbeRequest{})
 		if err != nil || !reply.HasJoined {
 			return fmt.Sprintf("HasJoined is false, error %v", err)
 		}
@@ -315,7 +323,8 @@ func TestRestoreRefusesDuplicateNamesBeforeItClaimsTheMetadataServers(t *testing
 		renamed.settings.Name = name
 		renamed.startServer()
 		c.waitUntil("the renamed node answers", func() string {
-			if _, err := membership.InspectNode.Call(c.ctx, c.client.RPC, topology.Peer{Address: renamed.settings.Address}, metadata.Empty{}); err != nil {
+			if _, err := membership.InspectNode.Call(c.ctx, c.client.RPC,
+				topology.Peer{Address: renamed.settings.Address}, metadata.Empty{}); err != nil {
 				return err.Error()
 			}
 			return ""

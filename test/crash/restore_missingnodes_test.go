@@ -87,7 +87,8 @@ func TestRowsOnLaterNodesSurviveReleaseAndReturnInSecondRestore(t *testing.T) {
 func (c *testCluster) corruptChunk(node *testNode, row dataadmin.RowLocation, chunk dataadmin.ChunkLocation) {
 	names := slices.Collect(maps.Keys(node.shardDisk.ListFileStates()))
 	name := names[slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, chunk.Shard+".") })]
-	require.NoError(c.t, node.shardDisk.CorruptByte(filepath.Join(node.settings.Directory, config.ShardSubdirectory, name), shardstore.GetBlockOffset(row.Block)))
+	require.NoError(c.t, node.shardDisk.CorruptByte(filepath.Join(node.settings.Directory, config.ShardSubdirectory,
+		name), shardstore.GetBlockOffset(row.Block)))
 }
 
 func TestSecondRestoreKeepsRepairedCopiesOfCorruptShards(t *testing.T) {
@@ -135,7 +136,8 @@ func TestRestoreReachesLaterNodesWhoseSeedsAreMostlyDead(t *testing.T) {
 	c.startNodes(later...)
 	c.waitUntil("the later nodes know that they have joined", func() string {
 		for _, node := range later {
-			reply, err := liveness.ProbeNode.Call(c.ctx, c.client.RPC, topology.Peer{Address: node.settings.Address}, liveness.ProbeRequest{})
+			reply, err := liveness.ProbeNode.Call(c.ctx, c.client.RPC, topology.Peer{Address: node.settings.Address},
+				liveness.ProbeRequest{})
 			if err != nil || !reply.HasJoined {
 				return fmt.Sprintf("node %s, error %v", node.settings.Name, err)
 			}
@@ -200,7 +202,9 @@ func TestInitRefusesInterruptedRestore(t *testing.T) {
 	require.NoError(t, tablet.BootstrapInEpoch(c.ctx, c.client.RPC, metadata.RootTablet, members, 1))
 	c.stopNodes(c.metadataNodes...)
 	c.startMetadataServers()
-	err := c.admin.InitializeCluster(c.ctx, configadmin.InitRequest{Settings: c.settings, AccessKey: "access", SecretKey: "secret"})
+	err := c.admin.InitializeCluster(c.ctx, configadmin.InitRequest{
+		Settings: c.settings, AccessKey: "access", SecretKey: "secret",
+	})
 	require.ErrorContains(t, err, "a restore of the metadata has not finished")
 }
 

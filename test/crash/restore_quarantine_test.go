@@ -16,8 +16,8 @@ import (
 	"restripe/internal/storage/shardstore/memfs"
 )
 
-// packAndFillHoles packs objects and wipes the metadata. The files of their staged rows then return as zeros, which is what
-// a copy without holes makes of punched files.
+// packAndFillHoles packs objects and wipes the metadata. The files of their staged rows then return as zeros, which is
+// what a copy without holes makes of punched files.
 func (c *testCluster) packAndFillHoles(objects []workload.Object) {
 	stagedNames := c.listShardNamesByNode()
 	c.moveObjects(objects)
@@ -40,7 +40,8 @@ func (c *testCluster) listShardNamesByNode() map[*testNode][]string {
 func (c *testCluster) fillWithZeros(stagedNames map[*testNode][]string) {
 	t, zeros := c.t, make([]byte, shardstore.GetBlockOffset(1<<11))
 	for node, names := range stagedNames {
-		shardDirectory, err := node.shardDisk.OpenDirectory(filepath.Join(node.settings.Directory, config.ShardSubdirectory))
+		shardDirectory, err := node.shardDisk.OpenDirectory(filepath.Join(node.settings.Directory,
+			config.ShardSubdirectory))
 		require.NoError(t, err)
 		for _, name := range names {
 			file, err := shardDirectory.OpenFile(name, shardstore.OpenOrCreate)
@@ -79,7 +80,8 @@ func TestReleaseIsRefusedIfFilledHolesHideUnreadableCopies(t *testing.T) {
 	c.releaseQuarantine(objects)
 }
 
-// restoreWithoutLaterNodes returns objects whose restored rows are filled holes, and the stopped nodes with their only copies.
+// restoreWithoutLaterNodes returns objects whose restored rows are filled holes, and the stopped nodes with their only
+// copies.
 func restoreWithoutLaterNodes(t *testing.T) (*testCluster, []workload.Object, []*testNode) {
 	options := newSpareNodeOptions()
 	c := newTestCluster(t, options)
@@ -155,7 +157,9 @@ func TestReleaseThatAwaitsItsScrubEndsNoLaterQuarantine(t *testing.T) {
 }
 
 // failNewFiles fails operation with errno on the shard files that exist now and are absent from earlierFiles.
-func (c *testCluster) failNewFiles(earlierFiles map[string]memfs.FileState, operation memfs.Operation, errno syscall.Errno) {
+func (c *testCluster) failNewFiles(
+	earlierFiles map[string]memfs.FileState, operation memfs.Operation, errno syscall.Errno,
+) {
 	newFiles := c.listShardFileStates()
 	for name := range earlierFiles {
 		delete(newFiles, name)
@@ -193,7 +197,9 @@ func TestRestoreKeepsRowsWhoseDrainedFilesAreInaccessible(t *testing.T) {
 
 func TestReleaseIsRefusedIfRestoreCouldNotReadMovedCopies(t *testing.T) {
 	markParallel(t)
-	for errno, operation := range map[syscall.Errno]memfs.Operation{syscall.EACCES: memfs.OperationOpen, syscall.EIO: memfs.OperationRead} {
+	for errno, operation := range map[syscall.Errno]memfs.Operation{
+		syscall.EACCES: memfs.OperationOpen, syscall.EIO: memfs.OperationRead,
+	} {
 		t.Run(errno.Error(), func(t *testing.T) {
 			c := startCluster(t, newClusterOptions(erasure.Nested, wideProfile))
 			objects := c.putObjects("small/", smallSizes)

@@ -28,7 +28,8 @@ func TestRestoreRepeatsSplitOfClusterWithoutAnySplitParity(t *testing.T) {
 }
 
 // Four racks have 3 nodes and one has 6. After the loss of a small one, 12+3 has 6 chunks in the large rack, which it
-// survives only with every parity of the split. With hidesAllParity, the restore finds that parity only for the volumes of otherPrefixes.
+// survives only with every parity of the split. With hidesAllParity, the restore finds that parity only for the volumes
+// of otherPrefixes.
 func checkRestoreRepeatsSplit(t *testing.T, hidesAllParity bool, otherPrefixes []string) {
 	options := newSpareNodeOptions()
 	options.storageNodeCount = 18
@@ -87,7 +88,8 @@ func checkRestoreRepeatsSplit(t *testing.T, hidesAllParity bool, otherPrefixes [
 
 func (c *testCluster) removeShardFiles(nodes []*testNode, isSelected func(name string) bool) {
 	for _, node := range nodes {
-		shardDirectory, err := node.shardDisk.OpenDirectory(filepath.Join(node.settings.Directory, config.ShardSubdirectory))
+		shardDirectory, err := node.shardDisk.OpenDirectory(filepath.Join(node.settings.Directory,
+			config.ShardSubdirectory))
 		require.NoError(c.t, err)
 		for name := range node.shardDisk.ListFileStates() {
 			if isSelected(name) {
@@ -133,7 +135,8 @@ func (c *testCluster) requireHostToleranceAfterRelease(hosts [][]*testNode, obje
 	}
 }
 
-// Without one of the small hosts, 12+3 has 6 chunks on the large one, which it survives only with every parity of the split.
+// Without one of the small hosts, 12+3 has 6 chunks on the large one, which it survives only with every parity of the
+// split.
 func TestRestoreKeepsTheHostToleranceOfALaterSplit(t *testing.T) {
 	for name, hiddenSlotCount := range map[string]int{"all parity": 0, "partial parity": 1, "no parity": 3} {
 		t.Run(name, func(t *testing.T) {
@@ -145,7 +148,9 @@ func TestRestoreKeepsTheHostToleranceOfALaterSplit(t *testing.T) {
 			row, holders := c.locateRowHolders(objects[0])
 			parityNodes := holders[wideProfile.DataCount:]
 			removedIndex := slices.IndexFunc(hosts, func(nodes []*testNode) bool {
-				return !slices.ContainsFunc(parityNodes, func(node *testNode) bool { return slices.Contains(nodes, node) })
+				return !slices.ContainsFunc(parityNodes, func(node *testNode) bool {
+					return slices.Contains(nodes, node)
+				})
 			})
 			removed := hosts[removedIndex]
 			c.stopNodes(removed...)
@@ -241,7 +246,9 @@ func TestCompactionOnFullClusterKeepsTheRackToleranceOfRestoredSplitParity(t *te
 		node.shardDisk.SetCapacity(node.sumAllocatedBytes() + reservedBytes)
 	}
 	for _, node := range c.storageNodes {
-		require.Eventually(t, func() bool { return c.getNodeRecord(node).FreeBytes < reservedBytes }, testTimeout, pollInterval)
+		require.Eventually(t, func() bool {
+			return c.getNodeRecord(node).FreeBytes < reservedBytes
+		}, testTimeout, pollInterval)
 	}
 	c.requireTolerantCompaction(objects, placement.RackDomain)
 	require.Zero(t, c.getStatus().LogicalBytesRackVulnerable)

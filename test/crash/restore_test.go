@@ -53,12 +53,14 @@ func (c *testCluster) replaceShards(nodes ...*testNode) {
 	c.startNodes(nodes...)
 }
 
-// The older backup precedes all moves, and the newer one a second packing and compaction. A merge and a repair follow both.
+// The older backup precedes all moves, and the newer one a second packing and compaction. A merge and a repair follow
+// both.
 func TestRestoreFindsMovedObjects(t *testing.T) {
 	options := newRepairOptions(erasure.Nested, narrowProfile)
 	options.settings.TabletCount = 2
 	c := startCluster(t, options)
-	kept, deleted := c.putObjects("kept/", slices.Concat(smallSizes, largeSizes)), c.putObjects("deleted/", slices.Concat(smallSizes, largeSizes))
+	kept := c.putObjects("kept/", slices.Concat(smallSizes, largeSizes))
+	deleted := c.putObjects("deleted/", slices.Concat(smallSizes, largeSizes))
 	olderBackup := c.backUpMetadata()
 	c.moveObjects(kept)
 	newer := c.putObjects("newer/", smallSizes)
@@ -108,7 +110,8 @@ func (c *testCluster) waitUntilPacked(objects []workload.Object) {
 func (c *testCluster) punchChunk(node *testNode, row dataadmin.RowLocation, chunk dataadmin.ChunkLocation) {
 	c.t.Helper()
 	store, err := shardstore.Open(shardstore.Options{
-		Directory: filepath.Join(node.settings.Directory, config.ShardSubdirectory), JournalDirectory: filepath.Join(node.settings.Directory, "journal"), FileSystem: node.shardDisk,
+		Directory:        filepath.Join(node.settings.Directory, config.ShardSubdirectory),
+		JournalDirectory: filepath.Join(node.settings.Directory, "journal"), FileSystem: node.shardDisk,
 	})
 	require.NoError(c.t, err)
 	ids, err := store.ListShards(shardstore.AllTablets)
@@ -126,7 +129,8 @@ func (c *testCluster) interruptMoves() {
 	for index, node := range c.storageNodes {
 		node.shardDisk.SetInjector(func(operation memfs.Operation, path string) error {
 			isRefusedWrite := operation == memfs.OperationWrite && index < 7
-			if !isPackedFile(path) || !isRefusedWrite && operation != memfs.OperationPunch && operation != memfs.OperationRemove {
+			if !isPackedFile(path) ||
+				!isRefusedWrite && operation != memfs.OperationPunch && operation != memfs.OperationRemove {
 				return nil
 			}
 			if isRefusedWrite {
@@ -144,17 +148,21 @@ func (c *testCluster) interruptMoves() {
 	})
 }
 
-// The backup lists an open packed volume, which then gets more rows and a torn one. The punch of an old row reaches two nodes.
+// The backup lists an open packed volume, which then gets more rows and a torn one. The punch of an old row reaches two
+// nodes.
 func TestRestoreAfterInterruptedMoveAndPunch(t *testing.T) {
 	options := newClusterOptions(erasure.Nested, wideProfile)
-	options.settings.GarbageDelay, options.settings.PackDelay, options.settings.StagingChunkSize = time.Hour, 0, shard.BlockSize
+	options.settings.GarbageDelay = time.Hour
+	options.settings.PackDelay = 0
+	options.settings.StagingChunkSize = shard.BlockSize
 	c := startCluster(t, options)
 	packed := c.putObjects("packed/", smallSizes)
 	c.waitUntilPacked(packed)
 	c.setPackDelay(time.Hour)
 	c.waitUntilHealthy()
 	unpacked := c.putObjects("unpacked/", smallSizes)
-	// A gateway that has avoided a slow node leaves a 6+3 volume, whose shards must not move once the row has been located.
+	// A gateway that has avoided a slow node leaves a 6+3 volume, whose shards must not move once the row has been
+	// located.
 	c.finishConversion(c.startConversion(wideProfile), wideProfile)
 	directory := c.backUpMetadata()
 	location, err := c.admin.LocateObject(c.ctx, c.getTarget().Bucket, unpacked[len(unpacked)-1].Key, "")
@@ -165,12 +173,15 @@ func TestRestoreAfterInterruptedMoveAndPunch(t *testing.T) {
 	c.wipeMetadata()
 	c.setShardInjector(nil)
 
-	// The row has 4 data chunks and 3 parities. Without two of them it would be decodable, if three more nodes were not missing.
+	// The row has 4 data chunks and 3 parities. Without two of them it would be decodable, if three more nodes were not
+	// missing.
 	oldRow := location.Rows[0]
 	require.Len(t, oldRow.Chunks, 7)
 	var missing []*testNode
 	for index, chunk := range oldRow.Chunks[:5] {
-		node := c.storageNodes[slices.IndexFunc(c.storageNodes, func(node *testNode) bool { return node.settings.Name == chunk.Node })]
+		node := c.storageNodes[slices.IndexFunc(c.storageNodes, func(node *testNode) bool {
+			return node.settings.Name == chunk.Node
+		})]
 		c.stopNodes(node)
 		if index < 2 {
 			c.punchChunk(node, oldRow, chunk)
@@ -199,9 +210,11 @@ func TestRestoreFreesBucketThatWasDeletedDuringTheBackup(t *testing.T) {
 	require.NoError(t, client.EnableVersioning(c.ctx, bucket))
 	c.putObjects("objects/", largeSizes)
 	directory := c.backUpMetadata()
-	for version := range client.ListObjects(c.ctx, bucket, minio.ListObjectsOptions{WithVersions: true, Recursive: true}) {
+	for version := range client.ListObjects(c.ctx, bucket,
+		minio.ListObjectsOptions{WithVersions: true, Recursive: true}) {
 		require.NoError(t, version.Err)
-		require.NoError(t, client.RemoveObject(c.ctx, bucket, version.Key, minio.RemoveObjectOptions{VersionID: version.VersionID}))
+		require.NoError(t, client.RemoveObject(c.ctx, bucket, version.Key,
+			minio.RemoveObjectOptions{VersionID: version.VersionID}))
 	}
 	require.NoError(t, client.RemoveBucket(c.ctx, bucket))
 

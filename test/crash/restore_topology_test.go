@@ -21,7 +21,8 @@ func TestWritesAfterARestoreSurviveTheHostToWhichANodeHasMoved(t *testing.T) {
 			c.stopNodes(moved)
 			if profile != wideProfile {
 				c.startConversion(wideProfile)
-				_, err := wave.SetState.Call(c.ctx, c.client.Router, metadata.RootTablet, wave.StateRequest{State: cluster.WavePaused})
+				_, err := wave.SetState.Call(c.ctx, c.client.Router, metadata.RootTablet,
+					wave.StateRequest{State: cluster.WavePaused})
 				require.NoError(t, err)
 			}
 			directory := c.backUpMetadata()
@@ -44,7 +45,8 @@ func (c *testCluster) moveToFirstRack(moved *testNode) {
 	moved.settings.Rack = c.storageNodes[0].settings.Rack
 	c.startNodes(moved)
 	c.waitUntil("the rack is confirmed", func() string {
-		if _, _, err := c.admin.ConfirmLabels(c.ctx, cluster.NodeSelector{Names: []string{moved.settings.Name}}); err != nil {
+		if _, _, err := c.admin.ConfirmLabels(c.ctx,
+			cluster.NodeSelector{Names: []string{moved.settings.Name}}); err != nil {
 			return err.Error()
 		}
 		return ""

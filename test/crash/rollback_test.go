@@ -61,7 +61,8 @@ func TestObjectsSurviveRollbackOfMovesIntoListedVolume(t *testing.T) {
 	})
 }
 
-// requireRecoveryOfLostMoves restarts the sole voter with a disk from before moveObjects. Writes and collections follow, and then a restore.
+// requireRecoveryOfLostMoves restarts the sole voter with a disk from before moveObjects. Writes and collections
+// follow, and then a restore.
 func (c *testCluster) requireRecoveryOfLostMoves(earlier []workload.Object, moveObjects func([]workload.Object)) {
 	t, gateway, voter := c.t, c.metadataNodes[0], c.metadataNodes[1]
 	objects := c.putObjects("moved/", smallSizes)
@@ -78,7 +79,8 @@ func (c *testCluster) requireRecoveryOfLostMoves(earlier []workload.Object, move
 	c.startNodes(running...)
 	var later []workload.Object
 	for round := range 3 {
-		later = append(later, c.putObjects(fmt.Sprintf("later-%d/", round), slices.Concat(smallSizes[:5], largeSizes))...)
+		later = append(later, c.putObjects(fmt.Sprintf("later-%d/", round),
+			slices.Concat(smallSizes[:5], largeSizes))...)
 		require.NoError(t, c.admin.FreeGarbage(c.ctx, false))
 		c.waitForSweeps()
 	}
@@ -103,7 +105,8 @@ func TestTabletThatLacksAConfirmedMoveIsQuarantinedOnce(t *testing.T) {
 		c.startNodes(c.metadataNodes[1])
 	}
 	confirmClaim := func(claim fencing.LineageClaim) fencing.LineageClaim {
-		confirmation, err := fencing.ConfirmLineages.Call(c.ctx, c.client.Router, metadata.RootTablet, []fencing.LineageClaim{claim})
+		confirmation, err := fencing.ConfirmLineages.Call(c.ctx, c.client.Router, metadata.RootTablet,
+			[]fencing.LineageClaim{claim})
 		require.NoError(t, err)
 		return fencing.LineageClaim{Tablet: claim.Tablet, Lineage: confirmation.Heads[claim.Tablet]}
 	}
@@ -124,8 +127,8 @@ func TestTabletThatLacksAConfirmedMoveIsQuarantinedOnce(t *testing.T) {
 	require.Zero(t, c.syncMap().Restore)
 }
 
-// The storage nodes have the later count of moved bytes, but their probes fail. The test takes the steps of a deletion itself,
-// because a real sweep or audit would race with the failure detector.
+// The storage nodes have the later count of moved bytes, but their probes fail. The test takes the steps of a deletion
+// itself, because a real sweep or audit would race with the failure detector.
 func TestRegressedRootAuthorizesNoDeletionBeforeItsFirstProbeReply(t *testing.T) {
 	c := startSoleVoterCluster(t)
 	voter, object := c.metadataNodes[1], workload.Object{Key: markedKey}
@@ -197,7 +200,8 @@ func TestDestinationOfAMoveDefendsItsRowsAfterAPowerLoss(t *testing.T) {
 	require.Contains(t, c.findMarker(), getFileName(packed, packed.Shards[0]), "the only copy of the moved object")
 }
 
-// deleteVolumeUnderRegressedRoot starts the sole voter with oldDisk, and sends the deletions of a sweep while all probes fail.
+// deleteVolumeUnderRegressedRoot starts the sole voter with oldDisk, and sends the deletions of a sweep while all
+// probes fail.
 func (c *testCluster) deleteVolumeUnderRegressedRoot(packed *volumemeta.Volume, oldDisk *vfs.MemFS) {
 	t, voter := c.t, c.metadataNodes[1]
 	c.setShardInjector(newRefusingInjector(memfs.OperationGetDiskSpace))
@@ -207,7 +211,8 @@ func (c *testCluster) deleteVolumeUnderRegressedRoot(packed *volumemeta.Volume, 
 	var confirmation fencing.LineageConfirmation
 	c.waitUntil("the regressed root confirms lineages", func() string {
 		var err error
-		if confirmation, err = fencing.ConfirmLineages.Call(c.ctx, c.client.Router, metadata.RootTablet, nil); err != nil {
+		if confirmation, err = fencing.ConfirmLineages.Call(c.ctx, c.client.Router, metadata.RootTablet,
+			nil); err != nil {
 			return err.Error()
 		}
 		return ""
@@ -228,7 +233,8 @@ func (c *testCluster) deleteVolumeUnderRegressedRoot(packed *volumemeta.Volume, 
 	}
 }
 
-// The repair of the listed shards issues the numbers of their drained copies again, after which a sweep takes those for orphans.
+// The repair of the listed shards issues the numbers of their drained copies again, after which a sweep takes those for
+// orphans.
 func TestObjectsSurviveRollbackOfADrain(t *testing.T) {
 	c := startSoleVoterCluster(t)
 	gateway, voter := c.metadataNodes[0], c.metadataNodes[1]
@@ -275,7 +281,8 @@ func TestProbesBringTheCountOfMovedBytesToIdleNodes(t *testing.T) {
 	c.drainNodes(holders[0])
 	for _, node := range c.storageNodes {
 		c.waitUntil("node "+node.settings.Name+" has the count", func() string {
-			reply, err := liveness.ProbeNode.Call(c.ctx, c.client.RPC, topology.Peer{Address: node.settings.Address}, liveness.ProbeRequest{})
+			reply, err := liveness.ProbeNode.Call(c.ctx, c.client.RPC, topology.Peer{Address: node.settings.Address},
+				liveness.ProbeRequest{})
 			if err != nil || reply.LineageHead.MovedBytes != chunkSize {
 				return fmt.Sprintf("%+v, error %v", reply.LineageHead, err)
 			}
@@ -346,7 +353,8 @@ func TestStatusNamesTheRemedyForANodeThatHasFollowedASecondRoot(t *testing.T) {
 	_, err = file.Write([]byte(`{"format_version":1,"tokens":[1]}`))
 	require.NoError(t, errors.Join(err, file.Close()))
 	c.startNodes(node)
-	require.Regexp(t, "refused by 1 storage node, such as "+node.settings.Name+": .* without root-lineage.json", fmt.Sprint(c.getStatus().Problems))
+	require.Regexp(t, "refused by 1 storage node, such as "+node.settings.Name+": .* without root-lineage.json",
+		fmt.Sprint(c.getStatus().Problems))
 
 	c.stopNodes(node)
 	require.NoError(t, node.metadataDisk.Remove(path))

@@ -63,7 +63,8 @@ func (client *metadataClient) putEmptyObject(bucket string) (minio.UploadInfo, e
 		text.WriteString(rand.Text())
 	}
 	options := minio.PutObjectOptions{UserMetadata: map[string]string{"a": text.String()}}
-	return client.Client.PutObject(client.c.ctx, bucket, fmt.Sprint("empty/", client.putCount.Add(1)), strings.NewReader(""), 0, options)
+	return client.Client.PutObject(client.c.ctx, bucket, fmt.Sprint("empty/", client.putCount.Add(1)),
+		strings.NewReader(""), 0, options)
 }
 
 func (client *metadataClient) waitUntilWritable() {
@@ -122,17 +123,23 @@ func TestFullMetadataDisksRefuseOnlyGrowth(t *testing.T) {
 		}
 		return ""
 	})
-	rules := &lifecycle.Configuration{Rules: []lifecycle.Rule{{ID: "rule", Status: "Enabled", Expiration: lifecycle.Expiration{Days: 1}}}}
+	rules := &lifecycle.Configuration{
+		Rules: []lifecycle.Rule{{ID: "rule", Status: "Enabled", Expiration: lifecycle.Expiration{Days: 1}}},
+	}
 	source := minio.CopySrcOptions{Bucket: "bucket", Object: objects[0].Key}
 	for name, err := range map[string]error{
-		"PutObject":             getError(client.Client.PutObject(ctx, "bucket", "new", strings.NewReader("a"), 1, minio.PutObjectOptions{})),
-		"CopyObject":            getError(client.Client.CopyObject(ctx, minio.CopyDestOptions{Bucket: "bucket", Object: "copy"}, source)),
+		"PutObject": getError(client.Client.PutObject(ctx, "bucket", "new", strings.NewReader("a"), 1,
+			minio.PutObjectOptions{})),
+		"CopyObject": getError(client.Client.CopyObject(ctx,
+			minio.CopyDestOptions{Bucket: "bucket", Object: "copy"}, source)),
 		"CreateMultipartUpload": getError(client.NewMultipartUpload(ctx, "bucket", "new", minio.PutObjectOptions{})),
-		"UploadPart":            getError(client.PutObjectPart(ctx, "bucket", "upload", uploadID, 1, strings.NewReader(""), 0, minio.PutObjectPartOptions{})),
-		"PutObjectTagging":      client.PutObjectTagging(ctx, "bucket", objects[0].Key, newTags(t, "value"), minio.PutObjectTaggingOptions{}),
-		"delete marker":         client.RemoveObject(ctx, "locked", version.Key, minio.RemoveObjectOptions{}),
-		"CreateBucket":          client.MakeBucket(ctx, "new", minio.MakeBucketOptions{}),
-		"PutBucketLifecycle":    client.SetBucketLifecycle(ctx, "bucket", rules),
+		"UploadPart": getError(client.PutObjectPart(ctx, "bucket", "upload", uploadID, 1,
+			strings.NewReader(""), 0, minio.PutObjectPartOptions{})),
+		"PutObjectTagging": client.PutObjectTagging(ctx, "bucket", objects[0].Key, newTags(t, "value"),
+			minio.PutObjectTaggingOptions{}),
+		"delete marker":      client.RemoveObject(ctx, "locked", version.Key, minio.RemoveObjectOptions{}),
+		"CreateBucket":       client.MakeBucket(ctx, "new", minio.MakeBucketOptions{}),
+		"PutBucketLifecycle": client.SetBucketLifecycle(ctx, "bucket", rules),
 	} {
 		assert.True(t, isInsufficientStorage(err), "%s: %v", name, err)
 	}
@@ -141,10 +148,13 @@ func TestFullMetadataDisksRefuseOnlyGrowth(t *testing.T) {
 	require.NoError(t, c.s3.VerifyObjects(ctx, objects))
 	require.NoError(t, client.AbortMultipartUpload(ctx, "bucket", "upload", uploadID))
 	require.NoError(t, setLegalHold(minio.LegalHoldDisabled))
-	require.NoError(t, client.RemoveObject(ctx, "locked", otherVersion.Key, minio.RemoveObjectOptions{VersionID: otherVersion.VersionID}))
-	// Only the delete markers of a batch fail, which here exceed the bytes that it frees. The version is gone, or the bucket could not be removed.
+	require.NoError(t, client.RemoveObject(ctx, "locked", otherVersion.Key,
+		minio.RemoveObjectOptions{VersionID: otherVersion.VersionID}))
+	// Only the delete markers of a batch fail, which here exceed the bytes that it frees. The version is gone, or the
+	// bucket could not be removed.
 	const markerCount = 100
-	targets := slices.Values(append(slices.Repeat([]minio.ObjectInfo{{Key: version.Key}}, markerCount), minio.ObjectInfo{Key: version.Key, VersionID: version.VersionID}))
+	targets := slices.Values(append(slices.Repeat([]minio.ObjectInfo{{Key: version.Key}}, markerCount),
+		minio.ObjectInfo{Key: version.Key, VersionID: version.VersionID}))
 	results, err := client.RemoveObjectsWithIter(ctx, "locked", targets, minio.RemoveObjectsOptions{})
 	require.NoError(t, err)
 	var refusedTargets []string
@@ -184,7 +194,8 @@ func (c *testCluster) waitUntilLowOnSpace(nodes ...*testNode) {
 		}
 		var names []string
 		for _, node := range status.Nodes {
-			if node.IsLowOnMetadataSpace && strings.Contains(strings.Join(status.Warnings, ""), "disk of node "+node.Name+" is low") {
+			if node.IsLowOnMetadataSpace &&
+				strings.Contains(strings.Join(status.Warnings, ""), "disk of node "+node.Name+" is low") {
 				names = append(names, node.Name)
 			}
 		}
@@ -197,10 +208,13 @@ func (c *testCluster) waitUntilLowOnSpace(nodes ...*testNode) {
 }
 
 func TestSharedDisksElectLeadersAndFreeSpaceDuringAShortage(t *testing.T) {
-	// Clients stop writing shards at sharedReservedBytes, and the metadata is low on space below three quarters of that.
+	// Clients stop writing shards at sharedReservedBytes, and the metadata is low on space below three quarters of
+	// that.
 	const sharedReservedBytes, shardBytes = 192 << 20, 8 << 20
 	options := newClusterOptions(erasure.Nested, wideProfile)
-	options.hasSharedDisks, options.reservedBytes, options.storageNodeCount = true, sharedReservedBytes, 15-metadataNodeCount
+	options.hasSharedDisks = true
+	options.reservedBytes = sharedReservedBytes
+	options.storageNodeCount = 15 - metadataNodeCount
 	c := startCluster(t, options)
 	client := c.newMetadataClient()
 	for _, node := range c.storageNodes {
@@ -361,7 +375,8 @@ func (node *testNode) fillMetadataDiskAtFirstSnapshot() {
 	var temporaryFileCount atomic.Int32
 	node.setMetadataInjector(func(_ vfs.FS, operation errorfs.Op) error {
 		// The first temporary file holds Pebble's options.
-		if operation.Kind == errorfs.OpCreate && strings.HasSuffix(operation.Path, ".dbtmp") && temporaryFileCount.Add(1) > 1 {
+		if operation.Kind == errorfs.OpCreate && strings.HasSuffix(operation.Path, ".dbtmp") &&
+			temporaryFileCount.Add(1) > 1 {
 			node.metadataCapacityBytes.Store(1)
 		}
 		return nil

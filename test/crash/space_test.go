@@ -20,7 +20,8 @@ func TestFullClusterRefusesWritesUntilObjectsAreDeleted(t *testing.T) {
 	c := startCluster(t, options)
 	objects := c.fillCluster("first/")
 	// 6+3 stores 1.5 bytes per byte.
-	require.Greater(t, len(objects)*3*rowSize, options.storageNodeCount*(smallCapacityBytes-reservedBytes)/2, "the disks are less than half full")
+	require.Greater(t, len(objects)*3*rowSize, options.storageNodeCount*(smallCapacityBytes-reservedBytes)/2,
+		"the disks are less than half full")
 	require.NoError(t, c.s3.VerifyObjects(c.ctx, objects))
 
 	// Another program takes the reserve too.
@@ -100,7 +101,8 @@ func TestCompetingBuildsDoNotFillDiskWithPartialShards(t *testing.T) {
 	c := startCluster(t, options)
 	objects := c.putObjects("objects/", slices.Repeat([]int64{8 * rowSize}, rowCount/8))
 	require.NoError(t, c.admin.FreeGarbage(c.ctx, true))
-	// The largest shard fits on every node beside the reservedBytes that are left to clients, but two typical ones do not.
+	// The largest shard fits on every node beside the reservedBytes that are left to clients, but two typical ones do
+	// not.
 	var largestBytes int64
 	for _, state := range c.listFileStates() {
 		largestBytes = max(largestBytes, state.AllocatedBytes)
@@ -130,13 +132,17 @@ func TestCompetingBuildsDoNotFillDiskWithPartialShards(t *testing.T) {
 	require.NoError(t, c.s3.VerifyObjects(c.ctx, objects))
 }
 
-// Every 12+3 volume has a slot on 15 nodes, so only the spare can take the drained shards, however much space the others have.
+// Every 12+3 volume has a slot on 15 nodes, so only the spare can take the drained shards, however much space the
+// others have.
 func TestDrainIsRefusedUnlessAllVolumesTogetherFitOnTheirTargets(t *testing.T) {
 	markParallel(t)
 	for _, tabletCount := range []int{1, 4} {
 		t.Run(fmt.Sprint(tabletCount, " tablets"), func(t *testing.T) {
 			options := newClusterOptions(erasure.Nested, wideProfile)
-			options.storageNodeCount, options.rackCount, options.reservedBytes, options.settings.TabletCount = 16, 16, reservedBytes, tabletCount
+			options.storageNodeCount = 16
+			options.rackCount = 16
+			options.reservedBytes = reservedBytes
+			options.settings.TabletCount = tabletCount
 			c := startCluster(t, options)
 			drained, spare := c.storageNodes[0], c.storageNodes[15]
 			c.drainNodes(spare)
@@ -150,7 +156,8 @@ func TestDrainIsRefusedUnlessAllVolumesTogetherFitOnTheirTargets(t *testing.T) {
 			storedBytes := drained.sumAllocatedBytes()
 
 			c.limitFreeSpace(storedBytes*6/10, spare)
-			require.ErrorContains(t, c.admin.StartDrain(c.ctx, selectNodes(drained), false), "too few other nodes with free space")
+			require.ErrorContains(t, c.admin.StartDrain(c.ctx, selectNodes(drained), false),
+				"too few other nodes with free space")
 
 			c.limitFreeSpace(storedBytes*3/2, spare)
 			c.drainNodes(drained)

@@ -20,7 +20,9 @@ import (
 )
 
 func TestSweepKeepsOnlyTheCopyOfAnUnverifiedShard(t *testing.T) {
-	for description, isOriginalAbsent := range map[string]bool{"absent original": true, "unverifiable original": false} {
+	for description, isOriginalAbsent := range map[string]bool{
+		"absent original": true, "unverifiable original": false,
+	} {
 		t.Run(description, func(t *testing.T) {
 			c := startCluster(t, newClusterOptions(erasure.Nested, wideProfile))
 			_, volume, _ := c.putSealedRow()
@@ -38,7 +40,8 @@ func TestSweepKeepsOnlyTheCopyOfAnUnverifiedShard(t *testing.T) {
 					return nil
 				})
 			}
-			directory, err := nodes[2].shardDisk.OpenDirectory(filepath.Dir(getShardFilePath(nodes[2], volume, volume.Shards[0])))
+			directory, err := nodes[2].shardDisk.OpenDirectory(filepath.Dir(getShardFilePath(nodes[2], volume,
+				volume.Shards[0])))
 			require.NoError(t, err)
 			for _, name := range []string{keptName, redundantName} {
 				file, err := directory.OpenFile(name, shardstore.OpenOrCreate)
@@ -77,7 +80,8 @@ func TestSweepKeepsCopyOfADamagedShard(t *testing.T) {
 		}
 		return ""
 	})
-	directory, err := nodes[1].shardDisk.OpenDirectory(filepath.Dir(getShardFilePath(nodes[1], volume, volume.Shards[0])))
+	directory, err := nodes[1].shardDisk.OpenDirectory(filepath.Dir(getShardFilePath(nodes[1], volume,
+		volume.Shards[0])))
 	require.NoError(t, err)
 	file, err := directory.OpenFile(name, shardstore.OpenOrCreate)
 	require.NoError(t, err)
@@ -87,9 +91,11 @@ func TestSweepKeepsCopyOfADamagedShard(t *testing.T) {
 	require.Contains(t, nodes[1].shardDisk.ListFileStates(), name)
 }
 
-// copyMarkedShard writes the marked object into a volume with another row. It calls injectFault with the node and the file
-// name of slot 0, and then gives the node of slot 1 a copy of that file.
-func (c *testCluster) copyMarkedShard(injectFault func(original *testNode, fileName string)) (holder *testNode, name string) {
+// copyMarkedShard writes the marked object into a volume with another row. It calls injectFault with the node and the
+// file name of slot 0, and then gives the node of slot 1 a copy of that file.
+func (c *testCluster) copyMarkedShard(
+	injectFault func(original *testNode, fileName string),
+) (holder *testNode, name string) {
 	var volume *volumemeta.Volume
 	c.waitUntil("the marked object and a live one share a volume", func() string {
 		c.putContent(markedKey, bytes.Repeat(marker, rowSize/len(marker)))
@@ -184,7 +190,8 @@ func TestSweepKeepsCopyOfAShardThatItsListedNodeLacks(t *testing.T) {
 			c.waitUntilHealthy()
 			nodes := c.listSlotNodes(volume, 0, 1)
 			createFile := func(node *testNode, slot int) {
-				directory, err := node.shardDisk.OpenDirectory(filepath.Dir(getShardFilePath(node, volume, volume.Shards[slot])))
+				directory, err := node.shardDisk.OpenDirectory(filepath.Dir(getShardFilePath(node, volume,
+					volume.Shards[slot])))
 				require.NoError(t, err)
 				file, err := directory.OpenFile(getFileName(volume, volume.Shards[slot]), shardstore.OpenOrCreate)
 				require.NoError(t, err)
@@ -209,7 +216,10 @@ func TestSweepKeepsCopyOfAShardThatItsListedNodeLacks(t *testing.T) {
 // newDelegatedOptions returns more than 64 nodes, so the coordinator reaches the storage nodes only through delegates.
 func newDelegatedOptions(profile erasure.Profile) clusterOptions {
 	options := newClusterOptions(erasure.Nested, profile)
-	options.storageNodeCount, options.rackCount, options.settings.RepairDelay, options.settings.TabletCount = 66, 11, 0, 2
+	options.storageNodeCount = 66
+	options.rackCount = 11
+	options.settings.RepairDelay = 0
+	options.settings.TabletCount = 2
 	return options
 }
 
@@ -223,18 +233,22 @@ func TestDelegatesDetectRackLossAndSweepItsNodes(t *testing.T) {
 	require.NoError(t, err)
 	require.GreaterOrEqual(t, report.Measured.NetworkBytes, report.Minimum.NetworkBytes)
 	require.Equal(t, options.storageNodeCount, report.PerNode.NodeCount)
-	require.InDelta(t, report.Measured.DiskWriteBytes, report.PerNode.Mean.DiskWriteBytes*int64(options.storageNodeCount), float64(options.storageNodeCount))
+	require.InDelta(t, report.Measured.DiskWriteBytes,
+		report.PerNode.Mean.DiskWriteBytes*int64(options.storageNodeCount), float64(options.storageNodeCount))
 	require.Greater(t, report.PerNode.Busiest.NetworkBytes, report.PerNode.Mean.NetworkBytes)
 
 	holder := c.storageNodes[slices.IndexFunc(c.storageNodes, (*testNode).hasShardBytes)]
-	rack := slices.DeleteFunc(slices.Clone(c.storageNodes), func(node *testNode) bool { return node.settings.Rack != holder.settings.Rack })
+	rack := slices.DeleteFunc(slices.Clone(c.storageNodes), func(node *testNode) bool {
+		return node.settings.Rack != holder.settings.Rack
+	})
 	c.stopNodes(append(rack, c.metadataNodes[1])...)
 	for _, node := range rack {
 		c.waitUntilLost(node)
 		require.Equal(t, cluster.NoAnswer, c.getNodeRecord(node).DownReason)
 	}
 	c.waitUntil("the rack's shards are rebuilt", func() string {
-		if status, err := c.admin.GetStatus(c.ctx); err != nil || status.LogicalBytesByFaultTolerance[3] != status.LogicalBytes {
+		if status, err := c.admin.GetStatus(c.ctx); err != nil ||
+			status.LogicalBytesByFaultTolerance[3] != status.LogicalBytes {
 			return "a degraded volume"
 		}
 		return ""
@@ -280,7 +294,8 @@ func TestSweepDeletesCopyOfAShardOnlyIfTheOriginalIsHealthy(t *testing.T) {
 		return ""
 	})
 	require.NoError(t, c.admin.FreeGarbage(c.ctx, true))
-	directory, err := nodes[1].shardDisk.OpenDirectory(filepath.Dir(getShardFilePath(nodes[1], volume, volume.Shards[0])))
+	directory, err := nodes[1].shardDisk.OpenDirectory(filepath.Dir(getShardFilePath(nodes[1], volume,
+		volume.Shards[0])))
 	require.NoError(t, err)
 	file, err := directory.OpenFile(name, shardstore.OpenOrCreate)
 	require.NoError(t, err)

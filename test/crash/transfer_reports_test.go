@@ -42,7 +42,8 @@ func TestUsageOmitsThePartsOfForeignUploadsThatHaveEnded(t *testing.T) {
 
 	waitForBacklog := func(messageCount int, reason string) {
 		c.waitUntil("the status has the backlog of the outbox", func() string {
-			if outbox := c.getStatus().Outbox; outbox.MessageCount != messageCount || !strings.HasSuffix(outbox.Reason, reason) {
+			if outbox := c.getStatus().Outbox; outbox.MessageCount != messageCount ||
+				!strings.HasSuffix(outbox.Reason, reason) {
 				return fmt.Sprintf("%+v", outbox)
 			}
 			return ""

@@ -28,8 +28,10 @@ import (
 func TestContentsStayUsableAfterTheirKeysMove(t *testing.T) {
 	shared := startTransferCluster(t, keepSettings)
 	for name, test := range map[string]func(*transferCluster){
-		"bodies": testBodiesAcrossTransfers, "uploads": testUploadsAcrossTransfers, "completions": testConcurrentCompletions,
-		"versions": testLockedVersions, "pins": testDownloadOfDeletedContent, "packing": testPackingOfForeignContents,
+		"bodies": testBodiesAcrossTransfers, "uploads": testUploadsAcrossTransfers,
+		"completions": testConcurrentCompletions,
+		"versions":    testLockedVersions, "pins": testDownloadOfDeletedContent,
+		"packing":   testPackingOfForeignContents,
 		"lifecycle": testExpiryOfForeignContents,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -353,7 +355,9 @@ func TestDamageReportListsEachForeignContentOnce(t *testing.T) {
 		}
 		require.ElementsMatch(t, expected, listed, "limit %d", limit)
 	}
-	report, err := c.admin.ListDamagedObjects(c.ctx, dataadmin.DamageRequest{MinCondition: redundancy.Unreadable, Limit: 1})
+	report, err := c.admin.ListDamagedObjects(c.ctx, dataadmin.DamageRequest{
+		MinCondition: redundancy.Unreadable, Limit: 1,
+	})
 	require.NoError(t, err)
 	require.Empty(t, report.Objects)
 }

@@ -19,7 +19,9 @@ import (
 // shard data, so the restore records every row as lost.
 func BenchmarkBackup(b *testing.B) {
 	const volumeCount = 8
-	options := clusterOptions{rackCount: 6, storageNodesPerRack: 3, cohortCount: 1, serverCount: 7, serverCoreCount: 2, tabletCount: 1}
+	options := clusterOptions{
+		rackCount: 6, storageNodesPerRack: 3, cohortCount: 1, serverCount: 7, serverCoreCount: 2, tabletCount: 1,
+	}
 	c := &largeTablet{scaleCluster: startCluster(b, options), objectCount: volumeCount * objectsPerVolume}
 	c.bucket = c.createBucket(bucketName)
 	c.importObjects(volumeCount, objectsPerVolume)

@@ -77,7 +77,11 @@ func startCluster(tb testing.TB, options clusterOptions) *scaleCluster {
 	tb.Cleanup(ports.Close)
 	c := &scaleCluster{clusterOptions: options, tb: tb, directory: tb.TempDir(), port: ports.BasePort}
 	// All nodes and this process share one certificate.
-	holder := config.Server{Name: holderName, Roles: []config.Role{config.RoleStorage, config.RoleMetadata, config.RoleGateway, config.RoleAdmin}}
+	holder := config.Server{
+		Name: holderName, Roles: []config.Role{
+			config.RoleStorage, config.RoleMetadata, config.RoleGateway, config.RoleAdmin,
+		},
+	}
 	holder.CredentialsFile = config.GetCredentialsPath(c.directory, holderName)
 	require.NoError(tb, config.IssueCredentials(c.directory, []config.Server{holder}))
 	c.settings.CredentialsFile = config.GetCredentialsPath(c.directory, config.AdminName)
@@ -88,7 +92,9 @@ func startCluster(tb testing.TB, options clusterOptions) *scaleCluster {
 	tb.Cleanup(c.client.RPC.Close)
 	c.gateway = object.NewStore(c.client, 0)
 	c.runAsAdmin("start-s", func(ctx context.Context, client *admin.Client) error {
-		request := configadmin.InitRequest{Settings: metadata.NewDefaultSettings(), AccessKey: accessKey, SecretKey: secretKey}
+		request := configadmin.InitRequest{
+			Settings: metadata.NewDefaultSettings(), AccessKey: accessKey, SecretKey: secretKey,
+		}
 		request.Settings.TabletCount = options.tabletCount
 		if options.bucketCount == 0 {
 			// The scenarios import records into all tablets, as a hashed bucket has them.
@@ -106,8 +112,10 @@ func startCluster(tb testing.TB, options clusterOptions) *scaleCluster {
 
 func (c *scaleCluster) newNode(name string, rackIndex int, role config.Role, address string) config.Server {
 	return config.Server{
-		Admin: config.Admin{Seeds: c.settings.Seeds, CredentialsFile: config.GetCredentialsPath(c.directory, holderName)},
-		Name:  name, Rack: formatRackName(rackIndex), Cohort: config.DefaultCohort, Roles: []config.Role{role},
+		Admin: config.Admin{
+			Seeds: c.settings.Seeds, CredentialsFile: config.GetCredentialsPath(c.directory, holderName),
+		},
+		Name: name, Rack: formatRackName(rackIndex), Cohort: config.DefaultCohort, Roles: []config.Role{role},
 		Directory: filepath.Join(c.directory, name), Address: address, LinkBandwidth: config.DefaultLinkBandwidth,
 	}
 }
@@ -169,12 +177,17 @@ func (c *scaleCluster) measureStatus(metric string) (status *statusadmin.Status)
 		status, err = client.GetStatus(ctx)
 		return err
 	})
-	answeredTablets := slices.DeleteFunc(slices.Clone(status.Tablets), func(entry statusadmin.TabletStatus) bool { return entry.Leader == "" })
-	reportMetric(c.tb, float64(len(status.Tablets)-len(answeredTablets)), strings.TrimSuffix(metric, "-s")+"-unanswered-tablets")
+	answeredTablets := slices.DeleteFunc(slices.Clone(status.Tablets), func(entry statusadmin.TabletStatus) bool {
+		return entry.Leader == ""
+	})
+	reportMetric(c.tb, float64(len(status.Tablets)-len(answeredTablets)),
+		strings.TrimSuffix(metric, "-s")+"-unanswered-tablets")
 	return status
 }
 
-func (c *scaleCluster) updateSettings(ctx context.Context, client *admin.Client, update func(*metadata.Settings)) error {
+func (c *scaleCluster) updateSettings(
+	ctx context.Context, client *admin.Client, update func(*metadata.Settings),
+) error {
 	settings := c.client.GetMap().Settings
 	update(&settings)
 	return client.UpdateSettings(ctx, settings)

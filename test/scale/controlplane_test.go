@@ -25,21 +25,27 @@ import (
 )
 
 var (
-	nodesPerRack = flag.Int("nodes-per-rack", 120, "storage nodes in each of the 33 racks of BenchmarkControlPlane, a multiple of 5")
-	serverCount  = flag.Int("servers", 33, "one-core metadata servers of BenchmarkControlPlane")
-	tabletCount  = flag.Int("tablets", 1000, "object tablets of BenchmarkControlPlane")
-	volumeCount  = flag.Int("volumes", 1_000_000, "volumes, and empty objects, of BenchmarkControlPlane")
+	nodesPerRack = flag.Int("nodes-per-rack", 120,
+		"storage nodes in each of the 33 racks of BenchmarkControlPlane, a multiple of 5")
+	serverCount = flag.Int("servers", 33, "one-core metadata servers of BenchmarkControlPlane")
+	tabletCount = flag.Int("tablets", 1000, "object tablets of BenchmarkControlPlane")
+	volumeCount = flag.Int("volumes", 1_000_000, "volumes, and empty objects, of BenchmarkControlPlane")
 )
 
-// BenchmarkControlPlane takes a cluster of many volumes through an audit, a failover, a wave, and the loss of two racks in that wave.
-// The volumes have sizes but no rows, so every step runs without moving data.
+// BenchmarkControlPlane takes a cluster of many volumes through an audit, a failover, a wave, and the loss of two racks
+// in that wave. The volumes have sizes but no rows, so every step runs without moving data.
 func BenchmarkControlPlane(b *testing.B) {
-	options := clusterOptions{rackCount: 33, storageNodesPerRack: *nodesPerRack, cohortCount: 5, serverCount: *serverCount, serverCoreCount: 1, tabletCount: *tabletCount}
+	options := clusterOptions{
+		rackCount: 33, storageNodesPerRack: *nodesPerRack, cohortCount: 5, serverCount: *serverCount,
+		serverCoreCount: 1, tabletCount: *tabletCount,
+	}
 	runControlPlane(b, options, *volumeCount, 5*time.Second)
 }
 
 func TestControlPlane(t *testing.T) {
-	runControlPlane(t, clusterOptions{rackCount: 8, storageNodesPerRack: 4, cohortCount: 2, serverCount: 8, serverCoreCount: 1, tabletCount: 8}, 96, time.Second/10)
+	runControlPlane(t, clusterOptions{
+		rackCount: 8, storageNodesPerRack: 4, cohortCount: 2, serverCount: 8, serverCoreCount: 1, tabletCount: 8,
+	}, 96, time.Second/10)
 }
 
 type controlPlane struct {
@@ -99,7 +105,8 @@ func (c *controlPlane) importVolumes() {
 			id := bucket.Tablets[index]
 			return importBatch(id, func(batch *tablet.ImportBatch) (err error) {
 				for volumeIndex := range c.volumeCount / c.tabletCount {
-					err = errors.Join(err, importFullVolume(batch, id, clusterMap.Settings, selectNodes(volumeIndex%c.cohortCount)))
+					err = errors.Join(err, importFullVolume(batch, id, clusterMap.Settings,
+						selectNodes(volumeIndex%c.cohortCount)))
 				}
 				for _, objectIndex := range objectIndexes[id] {
 					err = errors.Join(err, importObject(batch, bucket.ID, objectIndex, nil))
@@ -110,12 +117,15 @@ func (c *controlPlane) importVolumes() {
 	})
 }
 
-func importFullVolume(batch *tablet.ImportBatch, id tablet.ID, settings metadata.Settings, slotNodes []cluster.Node) error {
+func importFullVolume(
+	batch *tablet.ImportBatch, id tablet.ID, settings metadata.Settings, slotNodes []cluster.Node,
+) error {
 	volume, err := createVolume(batch, id, settings, slotNodes)
-	return errors.Join(err, sealVolume(batch, volume), batch.RunTransaction(func(transaction *tablet.Transaction) error {
-		metadata.ImportUsage(transaction, &volume, settings.GetRowSize(), settings.VolumeSize/settings.GetRowSize())
-		return nil
-	}))
+	return errors.Join(err, sealVolume(batch, volume),
+		batch.RunTransaction(func(transaction *tablet.Transaction) error {
+			metadata.ImportUsage(transaction, &volume, settings.GetRowSize(), settings.VolumeSize/settings.GetRowSize())
+			return nil
+		}))
 }
 
 func (c *controlPlane) measureSteadyState() {
@@ -124,7 +134,9 @@ func (c *controlPlane) measureSteadyState() {
 	reportMetric(c.tb, float64(len(codec.Encode(wholeMap)))/1024, "map-KiB")
 	time.Sleep(c.windowDuration)
 	rootIndex := c.findLeader(metadata.RootTablet)
-	processes := map[string]*process{"root": c.servers[rootIndex], "server": c.servers[(rootIndex+1)%c.serverCount], "rack": c.racks[1]}
+	processes := map[string]*process{
+		"root": c.servers[rootIndex], "server": c.servers[(rootIndex+1)%c.serverCount], "rack": c.racks[1],
+	}
 	before := map[string]usage{}
 	for name, measured := range processes {
 		before[name] = measured.readUsage()
@@ -141,7 +153,9 @@ func (c *controlPlane) measureSteadyState() {
 func (c *scaleCluster) measureAudit(waitUntilAudited func(context.Context, *admin.Client) error) {
 	c.singleNode.sendSignal(syscall.SIGSTOP)
 	c.measurePhase("node-detection-s", func(ctx context.Context) error {
-		return c.waitForMap(ctx, func(clusterMap *cluster.Map) bool { return !isUp(findNode(clusterMap, c.singleNode)) })
+		return c.waitForMap(ctx, func(clusterMap *cluster.Map) bool {
+			return !isUp(findNode(clusterMap, c.singleNode))
+		})
 	})
 	c.singleNode.sendSignal(syscall.SIGCONT)
 	c.runAsAdmin("node-audit-s", waitUntilAudited)
@@ -160,13 +174,16 @@ func (c *controlPlane) measureFailover() {
 
 // startWave starts to merge one cohort.
 func (c *controlPlane) startWave() {
-	request := waveadmin.ConversionRequest{Profile: erasure.Profile{DataCount: 12, ParityCount: 3}, Cohorts: []string{formatCohortName(0)}}
+	request := waveadmin.ConversionRequest{
+		Profile: erasure.Profile{DataCount: 12, ParityCount: 3}, Cohorts: []string{formatCohortName(0)},
+	}
 	var plan *waveadmin.ConversionReport
 	c.runAsAdmin("dry-run-s", func(ctx context.Context, client *admin.Client) (err error) {
 		plan, err = client.PlanConversion(ctx, request)
 		return err
 	})
-	require.Equal(c.tb, (c.volumeCount/c.tabletCount+c.cohortCount-1)/c.cohortCount*c.tabletCount, plan.RemainingVolumeCount)
+	require.Equal(c.tb, (c.volumeCount/c.tabletCount+c.cohortCount-1)/c.cohortCount*c.tabletCount,
+		plan.RemainingVolumeCount)
 	c.runAsAdmin("wave-start-s", func(ctx context.Context, client *admin.Client) error {
 		_, err := client.StartConversion(ctx, request)
 		return err
@@ -188,7 +205,8 @@ func (c *controlPlane) measureRate(metric string, getBytes func(reporting.Summar
 			return byteCounts[index] > 0
 		}))
 	}
-	reportMetric(c.tb, float64(byteCounts[1]-byteCounts[0])/float64(c.getVolumeBytes())/times[1].Sub(times[0]).Seconds(), metric)
+	reportMetric(c.tb, float64(byteCounts[1]-byteCounts[0])/float64(c.getVolumeBytes())/
+		times[1].Sub(times[0]).Seconds(), metric)
 }
 
 func (c *controlPlane) getVolumeBytes() int64 {
@@ -210,7 +228,9 @@ func (c *controlPlane) pauseRack(metric string, rackIndex int) {
 // waitForPausedRacks waits until isPending holds for none of their nodes.
 func (c *controlPlane) waitForPausedRacks(ctx context.Context, isPending func(cluster.Node) bool) error {
 	return c.waitForMap(ctx, func(clusterMap *cluster.Map) bool {
-		return len(clusterMap.ListNodes(func(node cluster.Node) bool { return slices.Contains(c.pausedRacks, node.Rack) && isPending(node) })) == 0
+		return len(clusterMap.ListNodes(func(node cluster.Node) bool {
+			return slices.Contains(c.pausedRacks, node.Rack) && isPending(node)
+		})) == 0
 	})
 }
 
@@ -238,11 +258,17 @@ func (c *controlPlane) measureRackLoss() {
 		return true
 	}))
 	c.runAsAdmin("repair-start-s", func(ctx context.Context, client *admin.Client) error {
-		require.NoError(c.tb, c.updateSettings(ctx, client, func(settings *metadata.Settings) { settings.RepairDelay = 0 }))
-		require.NoError(c.tb, c.waitForPausedRacks(ctx, func(node cluster.Node) bool { return !node.State.NeedsRebuild() }))
+		require.NoError(c.tb, c.updateSettings(ctx, client, func(settings *metadata.Settings) {
+			settings.RepairDelay = 0
+		}))
+		require.NoError(c.tb, c.waitForPausedRacks(ctx, func(node cluster.Node) bool {
+			return !node.State.NeedsRebuild()
+		}))
 		return c.waitForSummary(ctx, func(reporting.Summary) bool { return true })
 	})
-	c.measureRate("repaired-slots/s", func(summary reporting.Summary) int64 { return sumTolerances(summary) - initialSum })
+	c.measureRate("repaired-slots/s", func(summary reporting.Summary) int64 {
+		return sumTolerances(summary) - initialSum
+	})
 	c.measureStatus("repair-status-s")
 	c.reportWrongVerdicts()
 }

@@ -114,7 +114,8 @@ func readOwnCounters(log *leadershipLog) (counters, error) {
 		return nil, err
 	}
 	var ignored, writeCount int64
-	_, err = fmt.Sscanf(string(content), "rchar: %d\nwchar: %d\nsyscr: %d\nsyscw: %d", &ignored, &ignored, &ignored, &writeCount)
+	_, err = fmt.Sscanf(string(content), "rchar: %d\nwchar: %d\nsyscr: %d\nsyscw: %d", &ignored, &ignored,
+		&ignored, &writeCount)
 	samples := []metrics.Sample{{Name: "/gc/heap/allocs:objects"}, {Name: "/gc/heap/allocs:bytes"}}
 	metrics.Read(samples)
 	return counters{

@@ -26,19 +26,26 @@ var gatewayRate = flag.Float64("rate", 300, "requests per second of BenchmarkGat
 // BenchmarkGateway sends open-loop S3 traffic through a one-core gateway whose objects are spread over all nodes: after
 // its start, in a steady state, around a pause that builds up a backlog, and while a rack falls silent.
 func BenchmarkGateway(b *testing.B) {
-	options := clusterOptions{rackCount: 33, storageNodesPerRack: *nodesPerRack, cohortCount: 1, serverCount: 7, serverCoreCount: 2, tabletCount: 16}
+	options := clusterOptions{
+		rackCount: 33, storageNodesPerRack: *nodesPerRack, cohortCount: 1, serverCount: 7, serverCoreCount: 2,
+		tabletCount: 16,
+	}
 	runGateway(b, options, 40_000, *gatewayRate, 30*time.Second)
 }
 
 func TestGateway(t *testing.T) {
-	options := clusterOptions{rackCount: 8, storageNodesPerRack: 3, cohortCount: 1, serverCount: 7, serverCoreCount: 1, tabletCount: 2}
+	options := clusterOptions{
+		rackCount: 8, storageNodesPerRack: 3, cohortCount: 1, serverCount: 7, serverCoreCount: 1, tabletCount: 2,
+	}
 	runGateway(t, options, 50, 50, time.Second)
 }
 
 func runGateway(tb testing.TB, options clusterOptions, objectCount int, rate float64, windowDuration time.Duration) {
 	c := startCluster(tb, options)
 	c.runAsAdmin("settings-s", func(ctx context.Context, client *admin.Client) error {
-		return c.updateSettings(ctx, client, func(settings *metadata.Settings) { settings.VolumeSize = settings.GetRowSize() })
+		return c.updateSettings(ctx, client, func(settings *metadata.Settings) {
+			settings.VolumeSize = settings.GetRowSize()
+		})
 	})
 	gateway, client := c.startGateway(4)
 	sizes := workload.SizeMix{{Min: 48 << 10, Max: 96 << 10, Weight: 1}}
@@ -52,7 +59,8 @@ func runGateway(tb testing.TB, options clusterOptions, objectCount int, rate flo
 	require.NoError(tb, err)
 	traffic := workload.BenchmarkOptions{
 		Duration: windowDuration, Rate: rate, Concurrency: 1024, Operations: operations,
-		Objects: objects, Sizes: sizes, PutSizes: sizes, ZipfExponent: 0.99, RangeThreshold: 1 << 20, RangeSize: 1 << 20,
+		Objects: objects, Sizes: sizes, PutSizes: sizes, ZipfExponent: 0.99, RangeThreshold: 1 << 20,
+		RangeSize: 1 << 20,
 	}
 
 	gateway.killNodes()
@@ -95,7 +103,8 @@ func measureGateway(gateway *process, name string, client *workload.Client, traf
 	reportMetric(tb, float64(peakDescriptorCount), name+"-descriptors")
 	reportMetric(tb, after.peakResidentMiB, name+"-peak-MiB")
 	if report.RefusalCount > 0 {
-		tb.Errorf("%s: %d requests were refused, the first with: %s", name, report.RefusalCount, report.RefusalPeriods[0].FirstError)
+		tb.Errorf("%s: %d requests were refused, the first with: %s", name, report.RefusalCount,
+			report.RefusalPeriods[0].FirstError)
 	}
 }
 

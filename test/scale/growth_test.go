@@ -35,7 +35,8 @@ func TestGrowth(t *testing.T) { runGrowth(t, []growthStage{{7, 1}, {9, 6}}, 4, t
 // runGrowth writes to the previous bucket while the cluster grows, and then finds every key that was acknowledged.
 func runGrowth(tb testing.TB, stages []growthStage, clientCount int, windowDuration time.Duration) {
 	c := startCluster(tb, clusterOptions{
-		rackCount: 7, storageNodesPerRack: 3, cohortCount: 1, serverCount: stages[0].serverCount, serverCoreCount: 1, tabletCount: stages[0].tabletCount,
+		rackCount: 7, storageNodesPerRack: 3, cohortCount: 1, serverCount: stages[0].serverCount, serverCoreCount: 1,
+		tabletCount: stages[0].tabletCount,
 	})
 	var mutex sync.Mutex
 	var bucket bucketmeta.Bucket
@@ -51,7 +52,9 @@ func runGrowth(tb testing.TB, stages []growthStage, clientCount int, windowDurat
 		name := fmt.Sprintf("%d-servers-%d-tablets", stage.serverCount, stage.tabletCount)
 		if index > 0 {
 			stopWrites := c.startLoad(name+"-growing-put", 2, putObject)
-			c.runAsAdmin(name+"-growth-s", func(ctx context.Context, client *admin.Client) error { return c.growCluster(ctx, client, stage) })
+			c.runAsAdmin(name+"-growth-s", func(ctx context.Context, client *admin.Client) error {
+				return c.growCluster(ctx, client, stage)
+			})
 			stopWrites()
 		}
 		bucket = c.createBucket(name)
@@ -68,7 +71,9 @@ func runGrowth(tb testing.TB, stages []growthStage, clientCount int, windowDurat
 func (c *scaleCluster) growCluster(ctx context.Context, client *admin.Client, stage growthStage) error {
 	c.addServers(stage.serverCount - len(c.servers))
 	require.NoError(c.tb, c.waitUntilHealthy(ctx, client))
-	require.NoError(c.tb, c.updateSettings(ctx, client, func(settings *metadata.Settings) { settings.TabletCount = stage.tabletCount }))
+	require.NoError(c.tb, c.updateSettings(ctx, client, func(settings *metadata.Settings) {
+		settings.TabletCount = stage.tabletCount
+	}))
 	require.NoError(c.tb, c.waitForMap(ctx, func(clusterMap *cluster.Map) bool {
 		replicaCounts := map[string]int{}
 		for _, entry := range clusterMap.Tablets {
@@ -79,7 +84,8 @@ func (c *scaleCluster) growCluster(ctx context.Context, client *admin.Client, st
 				replicaCounts[member.Address]++
 			}
 		}
-		return len(clusterMap.ListObjectTablets()) == stage.tabletCount && len(replicaCounts) == stage.serverCount && len(voterplan.PlanReplicaMoves(clusterMap)) == 0
+		return len(clusterMap.ListObjectTablets()) == stage.tabletCount && len(replicaCounts) == stage.serverCount &&
+			len(voterplan.PlanReplicaMoves(clusterMap)) == 0
 	}))
 	return client.WaitUntilHealthy(ctx)
 }

@@ -78,11 +78,13 @@ type socketCounters struct{ byteCount, dataSegmentCount int }
 
 func (state processState) getRates(before processState) map[string]float64 {
 	rates := map[string]float64{
-		"MiB": state.residentMiB, "cpu-%": 100 * float64(state.cpuTime-before.cpuTime) / float64(idleWindow), "connections": float64(len(state.sockets)),
+		"MiB": state.residentMiB, "cpu-%": 100 * float64(state.cpuTime-before.cpuTime) / float64(idleWindow),
+		"connections": float64(len(state.sockets)),
 	}
 	for addresses, counters := range state.sockets {
 		rates["B/s"] += float64(counters.byteCount-before.sockets[addresses].byteCount) / idleWindow.Seconds()
-		rates["segments/s"] += float64(counters.dataSegmentCount-before.sockets[addresses].dataSegmentCount) / idleWindow.Seconds()
+		rates["segments/s"] += float64(counters.dataSegmentCount-before.sockets[addresses].dataSegmentCount) /
+			idleWindow.Seconds()
 	}
 	return rates
 }
@@ -94,8 +96,10 @@ func readProcessStates(b *testing.B, nodes []devcluster.Node) []processState {
 		socketsByPID[fmt.Sprint(node.PID)] = states[index].sockets
 	}
 	socketPattern := regexp.MustCompile(`(\S+\s+\S+)\s+users:.*?pid=(\d+),(.*)`)
-	bytePattern, segmentPattern := regexp.MustCompile(`bytes_(?:sent|received):(\d+)`), regexp.MustCompile(`data_segs_\w+:(\d+)`)
-	for _, match := range socketPattern.FindAllStringSubmatch(runCommand(b, "ss", "-tinpOH", "state", "established"), -1) {
+	bytePattern := regexp.MustCompile(`bytes_(?:sent|received):(\d+)`)
+	segmentPattern := regexp.MustCompile(`data_segs_\w+:(\d+)`)
+	for _, match := range socketPattern.FindAllStringSubmatch(runCommand(b, "ss", "-tinpOH", "state", "established"),
+		-1) {
 		sumCounters := func(pattern *regexp.Regexp) (sum int) {
 			for _, counter := range pattern.FindAllStringSubmatch(match[3], -1) {
 				value, _ := strconv.Atoi(counter[1])
@@ -104,7 +108,9 @@ func readProcessStates(b *testing.B, nodes []devcluster.Node) []processState {
 			return sum
 		}
 		if sockets := socketsByPID[match[2]]; sockets != nil {
-			sockets[strings.Join(strings.Fields(match[1]), " ")] = socketCounters{sumCounters(bytePattern), sumCounters(segmentPattern)}
+			sockets[strings.Join(strings.Fields(match[1]), " ")] = socketCounters{
+				sumCounters(bytePattern), sumCounters(segmentPattern),
+			}
 		}
 	}
 	return states

@@ -50,7 +50,9 @@ type largeTablet struct {
 }
 
 func runLargeTablet(tb testing.TB, volumeCount, volumeObjectCount int, windowDuration time.Duration) {
-	options := clusterOptions{rackCount: 6, storageNodesPerRack: 3, cohortCount: 1, serverCount: 1, serverCoreCount: 8, tabletCount: 1}
+	options := clusterOptions{
+		rackCount: 6, storageNodesPerRack: 3, cohortCount: 1, serverCount: 1, serverCoreCount: 8, tabletCount: 1,
+	}
 	c := &largeTablet{scaleCluster: startCluster(tb, options), objectCount: volumeCount * volumeObjectCount}
 	c.bucket = c.createBucket(bucketName)
 	c.importObjects(volumeCount, volumeObjectCount)
@@ -63,7 +65,9 @@ func runLargeTablet(tb testing.TB, volumeCount, volumeObjectCount int, windowDur
 	reportMetric(tb, float64(sumFileSizes(tb, c.servers[0].nodes[0].Directory))/float64(c.objectCount), "disk-B/object")
 
 	c.measureLoad("get", clientCount, windowDuration, c.lookUpRandomObject)
-	c.measureLoad("list", 1, windowDuration/5, func(ctx context.Context) error { return c.listPage(ctx, rand.IntN(c.objectCount), c.objectCount) })
+	c.measureLoad("list", 1, windowDuration/5, func(ctx context.Context) error {
+		return c.listPage(ctx, rand.IntN(c.objectCount), c.objectCount)
+	})
 	c.measureAudit(c.waitUntilHealthy)
 	c.measureLoad("put", clientCount, windowDuration, c.putRandomObject)
 	stopWrites := c.startLoad("put-in-snapshot", clientCount/8, c.putRandomObject)
@@ -75,7 +79,9 @@ func runLargeTablet(tb testing.TB, volumeCount, volumeObjectCount int, windowDur
 	c.servers[c.findLeader(largeTabletID)].killNodes()
 	c.measurePhase("failover-s", c.lookUpRandomObject)
 	c.measurePhase("leader-start-s", func(ctx context.Context) error {
-		return c.waitForSummary(ctx, func(summary reporting.Summary) bool { return summary.LogicalBytes > status.LogicalBytes })
+		return c.waitForSummary(ctx, func(summary reporting.Summary) bool {
+			return summary.LogicalBytes > status.LogicalBytes
+		})
 	})
 	c.measureLoad("get-after-failover", clientCount, windowDuration, c.lookUpRandomObject)
 	c.runAsAdmin("gc-s", func(ctx context.Context, client *admin.Client) error { return client.FreeGarbage(ctx, true) })
@@ -108,19 +114,28 @@ func (c *largeTablet) importObjects(volumeCount, volumeObjectCount int) {
 		fillErr := runOnAllCores(volumeCount, func(volumeIndex int) error {
 			return importBatch(largeTabletID, func(batch *tablet.ImportBatch) (err error) {
 				for block := 0; block < volumeObjectCount && err == nil; block++ {
-					extent := &shard.Extent{Volume: volumes[volumeIndex].ID, Block: int64(block), Length: smallObjectSize, Digest: make(shard.RowDigest, shard.GetRowDigestSize(1))}
+					extent := &shard.Extent{
+						Volume: volumes[volumeIndex].ID, Block: int64(block), Length: smallObjectSize,
+						Digest: make(shard.RowDigest, shard.GetRowDigestSize(1)),
+					}
 					err = importObject(batch, c.bucket.ID, volumeIndex*volumeObjectCount+block, extent)
 				}
 				return err
 			})
 		})
-		return errors.Join(createErr, fillErr, updateVolumes(func(batch *tablet.ImportBatch, volume *volumemeta.Volume) error { return sealVolume(batch, *volume) }))
+		return errors.Join(createErr, fillErr,
+			updateVolumes(func(batch *tablet.ImportBatch, volume *volumemeta.Volume) error {
+				return sealVolume(batch, *volume)
+			}))
 	})
 }
 
 // lookUpRandomObject makes the metadata call of a GET.
 func (c *largeTablet) lookUpRandomObject(ctx context.Context) error {
-	request := metadata.GetRequest{ObjectAddress: metadata.ObjectAddress{Bucket: c.bucket.ID, Key: formatKey(rand.IntN(c.objectCount))}, IncludePieces: true}
+	request := metadata.GetRequest{
+		ObjectAddress: metadata.ObjectAddress{Bucket: c.bucket.ID, Key: formatKey(rand.IntN(c.objectCount))},
+		IncludePieces: true,
+	}
 	response, err := metadata.GetObject.Call(ctx, c.client.Router, largeTabletID, request)
 	if err == nil && len(response.Pieces) != 1 {
 		err = fmt.Errorf("key %s has %d pieces, expected 1", request.Key, len(response.Pieces))
@@ -138,7 +153,9 @@ func (c *largeTablet) waitForVoters(ctx context.Context) error {
 	return waitUntil(ctx, func() (bool, error) {
 		for _, id := range []tablet.ID{metadata.RootTablet, largeTabletID} {
 			membership, err := replicaset.GetMembership.Call(ctx, c.client.Router, id, metadata.Empty{})
-			voters := slices.DeleteFunc(membership.Members, func(member tablet.Member) bool { return !member.IsVoter || !member.IsCurrent })
+			voters := slices.DeleteFunc(membership.Members, func(member tablet.Member) bool {
+				return !member.IsVoter || !member.IsCurrent
+			})
 			if err != nil || len(voters) < len(c.servers) {
 				return false, err
 			}

@@ -16,7 +16,9 @@ import (
 )
 
 // startLoad repeats request in clientCount closed loops. stop reports their rate and latency, and returns the rate.
-func (c *scaleCluster) startLoad(name string, clientCount int, request func(context.Context) error) (stop func() float64) {
+func (c *scaleCluster) startLoad(
+	name string, clientCount int, request func(context.Context) error,
+) (stop func() float64) {
 	var clients errgroup.Group
 	var mutex sync.Mutex
 	var latencies []time.Duration
@@ -52,7 +54,9 @@ func (c *scaleCluster) reportLatencies(name string, latencies []time.Duration) {
 	}
 }
 
-func (c *scaleCluster) measureLoad(name string, clientCount int, duration time.Duration, request func(context.Context) error) float64 {
+func (c *scaleCluster) measureLoad(
+	name string, clientCount int, duration time.Duration, request func(context.Context) error,
+) float64 {
 	stop := c.startLoad(name, clientCount, request)
 	time.Sleep(duration)
 	return stop()

@@ -108,7 +108,8 @@ func (p *process) startNodes() {
 	p.supervisor.Go(func() {
 		_ = p.command.Wait() // ProcessState has the result.
 		if !p.isStopping.Load() {
-			p.tb.Errorf("process %d of node %s exited unexpectedly: %s", p.command.Process.Pid, p.nodes[0].Name, p.command.ProcessState)
+			p.tb.Errorf("process %d of node %s exited unexpectedly: %s", p.command.Process.Pid, p.nodes[0].Name,
+				p.command.ProcessState)
 		}
 	})
 }

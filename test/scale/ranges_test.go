@@ -135,7 +135,9 @@ func BenchmarkConversion(b *testing.B) {
 		defer c.setSplitObjects(0)
 		c.measurePhase(phase+"-s", func(ctx context.Context) error {
 			return waitUntil(ctx, func() (bool, error) {
-				return !slices.ContainsFunc(names, func(name string) bool { return c.fetchBucket(name).Directory.IsHashed() }), nil
+				return !slices.ContainsFunc(names, func(name string) bool {
+					return c.fetchBucket(name).Directory.IsHashed()
+				}), nil
 			})
 		})
 	}
@@ -198,7 +200,9 @@ func runTransfer(tb testing.TB, objectCount, clientCount int) {
 
 func (c *scaleCluster) setSplitObjects(splitCount int64) {
 	c.runAsAdmin("settings-s", func(ctx context.Context, client *admin.Client) error {
-		return c.updateSettings(ctx, client, func(settings *metadata.Settings) { settings.RangeSplitObjects = splitCount })
+		return c.updateSettings(ctx, client, func(settings *metadata.Settings) {
+			settings.RangeSplitObjects = splitCount
+		})
 	})
 }
 

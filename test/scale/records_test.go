@@ -40,7 +40,8 @@ func (c *scaleCluster) importRecords(load func(importFunc) error) {
 		for _, stopped := range c.servers {
 			stopped.waitForSuccessfulExit()
 			id := findNode(clusterMap, stopped).ID
-			databases[id], err = tablet.OpenOfflineDatabase(filepath.Join(stopped.nodes[0].Directory, server.MetadataSubdirectory), id)
+			databases[id], err = tablet.OpenOfflineDatabase(filepath.Join(stopped.nodes[0].Directory,
+				server.MetadataSubdirectory), id)
 			require.NoError(c.tb, err)
 			defer func() { require.NoError(c.tb, databases[id].Close()) }()
 		}
@@ -68,12 +69,19 @@ func runOnAllCores(taskCount int, task func(index int) error) error {
 }
 
 // createVolume imports an open, audited volume with the default profile and one slot on each of slotNodes.
-func createVolume(batch *tablet.ImportBatch, id tablet.ID, settings metadata.Settings, slotNodes []cluster.Node) (volumemeta.Volume, error) {
+func createVolume(
+	batch *tablet.ImportBatch, id tablet.ID, settings metadata.Settings, slotNodes []cluster.Node,
+) (volumemeta.Volume, error) {
 	now := time.Now()
-	volume := volumemeta.Volume{Code: settings.Code, Profile: settings.DefaultProfile, CreatedAt: now, Verified: volumemeta.ScrubMark{Time: now}}
+	volume := volumemeta.Volume{
+		Code: settings.Code, Profile: settings.DefaultProfile, CreatedAt: now,
+		Verified: volumemeta.ScrubMark{Time: now},
+	}
 	for _, role := range volume.Code.ListRoles(volume.Profile) {
 		node := slotNodes[volume.Code.GetSlot(role)]
-		volume.Shards = append(volume.Shards, volumemeta.Shard{Number: volume.ShardCount, Role: role, Node: node.ID, AuditedEpoch: node.Epoch, IsTrimmed: true})
+		volume.Shards = append(volume.Shards, volumemeta.Shard{
+			Number: volume.ShardCount, Role: role, Node: node.ID, AuditedEpoch: node.Epoch, IsTrimmed: true,
+		})
 		volume.ShardCount++
 	}
 	volume.SortShards()
@@ -96,21 +104,30 @@ func sealVolume(batch *tablet.ImportBatch, volume volumemeta.Volume) error {
 
 // formatKey returns 44 bytes that sort by index and end in a hash, like the keys of a backup client.
 func formatKey(index int) string {
-	return fmt.Sprintf("%03x/%07x-%x", index>>20, index&(1<<20-1), md5.Sum(binary.BigEndian.AppendUint64(nil, uint64(index))))
+	return fmt.Sprintf("%03x/%07x-%x", index>>20, index&(1<<20-1),
+		md5.Sum(binary.BigEndian.AppendUint64(nil, uint64(index))))
 }
 
 // importObject imports the object formatKey(index). It is empty if extent is nil.
 func importObject(batch *tablet.ImportBatch, bucket bucketmeta.BucketID, index int, extent *shard.Extent) error {
 	request := metadata.CommitObjectRequest{}
-	request.Bucket, request.Key, request.Content, request.Extent = bucket, formatKey(index), metadata.NewContentID(), extent
+	request.Bucket = bucket
+	request.Key = formatKey(index)
+	request.Content = metadata.NewContentID()
+	request.Extent = extent
 	// The time in a content ID is the first 6 bytes.
 	copy(request.Content[:6], binary.BigEndian.AppendUint64(nil, uint64(index))[2:])
 	if extent != nil {
 		request.EndOffset = extent.Length
 	}
 	digest := md5.Sum(request.Content[:])
-	request.Object = metadata.Object{Content: request.Content, Size: request.EndOffset, ETag: hex.EncodeToString(digest[:]), ModifiedAt: time.Now().UTC()}
-	return batch.RunTransaction(func(transaction *tablet.Transaction) error { return metadata.ImportObject(transaction, request) })
+	request.Object = metadata.Object{
+		Content: request.Content, Size: request.EndOffset, ETag: hex.EncodeToString(digest[:]),
+		ModifiedAt: time.Now().UTC(),
+	}
+	return batch.RunTransaction(func(transaction *tablet.Transaction) error {
+		return metadata.ImportObject(transaction, request)
+	})
 }
 
 // listPage checks the page of pageSize keys that follows the key of index, among objectCount imported objects.
@@ -121,8 +138,10 @@ func (c *scaleCluster) listPage(ctx context.Context, index, objectCount int) err
 		return err
 	}
 	expectedCount := min(pageSize, objectCount-1-index)
-	if len(page.Entries) < expectedCount || expectedCount > 0 && page.Entries[expectedCount-1].Key != formatKey(index+expectedCount) {
-		return fmt.Errorf("the page after object %d has %d entries, and does not end with object %d", index, len(page.Entries), index+expectedCount)
+	if len(page.Entries) < expectedCount ||
+		expectedCount > 0 && page.Entries[expectedCount-1].Key != formatKey(index+expectedCount) {
+		return fmt.Errorf("the page after object %d has %d entries, and does not end with object %d", index,
+			len(page.Entries), index+expectedCount)
 	}
 	return nil
 }

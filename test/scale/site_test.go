@@ -39,7 +39,8 @@ var (
 	siteVolumeRows   = flag.Int64("site-volume-rows", 16, "rows per volume of BenchmarkSite")
 	siteMix          = flag.String("site-mix", "get:28,list:25,put:2,delete:1", "operations of BenchmarkSite")
 	sitePhases       = flag.String("site-phases", allSitePhases, "phases of BenchmarkSite after the load; also restart")
-	profileDirectory = flag.String("profile-directory", "", "receives a CPU profile per server and phase of BenchmarkSite")
+	profileDirectory = flag.String("profile-directory", "",
+		"receives a CPU profile per server and phase of BenchmarkSite")
 
 	leadershipCounters = []string{electionCounter, handoverCounter, balanceCounter}
 
@@ -166,7 +167,9 @@ func runSite(tb testing.TB, options siteOptions) map[string]counters {
 }
 
 func startSite(tb testing.TB, options siteOptions) *site {
-	s := &site{scaleCluster: startCluster(tb, options.clusterOptions), idleRates: counters{}, costs: map[string]counters{}}
+	s := &site{
+		scaleCluster: startCluster(tb, options.clusterOptions), idleRates: counters{}, costs: map[string]counters{},
+	}
 	var err error
 	s.admin, err = admin.NewClient(s.settings)
 	require.NoError(tb, err)
@@ -181,8 +184,10 @@ func startSite(tb testing.TB, options siteOptions) *site {
 	// The first collection opens the connections of the sweep.
 	s.measurePhase("first-gc-s", s.packObjects)
 	s.traffic = workload.BenchmarkOptions{
-		Duration: phaseTimeout, Rate: options.requestRate, Concurrency: 1024, KeyPrefix: siteKeyPrefix, ListKeyCount: 10,
-		Sizes: siteObjectSizes, PutSizes: siteObjectSizes, ZipfExponent: 0.99, RangeThreshold: 1 << 20, RangeSize: 1 << 20,
+		Duration: phaseTimeout, Rate: options.requestRate, Concurrency: 1024, KeyPrefix: siteKeyPrefix,
+		ListKeyCount: 10,
+		Sizes:        siteObjectSizes, PutSizes: siteObjectSizes, ZipfExponent: 0.99, RangeThreshold: 1 << 20,
+		RangeSize: 1 << 20,
 	}
 	s.traffic.Operations, err = workload.ParseOperationMix(options.operationMix)
 	require.NoError(tb, err)
@@ -212,7 +217,9 @@ func (s *site) newWave(profile erasure.Profile) func(context.Context) error {
 }
 
 func (s *site) startWave(ctx context.Context, profile erasure.Profile) (*waveadmin.ConversionReport, error) {
-	return s.admin.StartConversion(ctx, waveadmin.ConversionRequest{Profile: profile, Cohorts: []string{formatCohortName(0)}})
+	return s.admin.StartConversion(ctx, waveadmin.ConversionRequest{
+		Profile: profile, Cohorts: []string{formatCohortName(0)},
+	})
 }
 
 func (s *site) waitForWave(ctx context.Context, started *waveadmin.ConversionReport) error {
@@ -229,7 +236,9 @@ func (s *site) loseRackInSplit(ctx context.Context) error {
 	rack := s.racks[s.rackCount-1]
 	rack.sendSignal(syscall.SIGSTOP)
 	isLost := func(node cluster.Node) bool { return node.Rack == rack.nodes[0].Rack && node.State == cluster.NodeLost }
-	err = s.waitForMap(ctx, func(current *cluster.Map) bool { return len(current.ListNodes(isLost)) == len(rack.nodes) })
+	err = s.waitForMap(ctx, func(current *cluster.Map) bool {
+		return len(current.ListNodes(isLost)) == len(rack.nodes)
+	})
 	if err != nil {
 		return err
 	}
@@ -279,7 +288,8 @@ func (s *site) readCounters(nextPhase string) (servers, gateway counters) {
 	readProcess := func(p *process) counters {
 		var request counterRequest
 		if *profileDirectory != "" && nextPhase != "" {
-			request.ProfilePath = filepath.Join(*profileDirectory, fmt.Sprintf("%s-%s.pprof", nextPhase, p.nodes[0].Name))
+			request.ProfilePath = filepath.Join(*profileDirectory,
+				fmt.Sprintf("%s-%s.pprof", nextPhase, p.nodes[0].Name))
 		}
 		return p.readCounters(request)
 	}
@@ -333,7 +343,9 @@ func (s *site) runUnderTraffic(phase string, action func()) *workload.BenchmarkR
 	close(stop)
 	require.NoError(s.tb, clients.Wait(), phase)
 	for _, operation := range []string{"get", "list", "put"} {
-		index := slices.IndexFunc(report.Measurements, func(row workload.Measurement) bool { return row.Operation == operation })
+		index := slices.IndexFunc(report.Measurements, func(row workload.Measurement) bool {
+			return row.Operation == operation
+		})
 		if index >= 0 {
 			reportMetric(s.tb, float64(report.Measurements[index].P50), phase+"-"+operation+"-p50-ms")
 			reportMetric(s.tb, float64(report.Measurements[index].P99), phase+"-"+operation+"-p99-ms")

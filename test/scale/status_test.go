@@ -20,10 +20,16 @@ import (
 
 // TestStatusOfLargeCluster has enough nodes and tablets for status to use the published summaries.
 func TestStatusOfLargeCluster(t *testing.T) {
-	options := clusterOptions{rackCount: 8, storageNodesPerRack: 8, cohortCount: 2, serverCount: 16, serverCoreCount: 1, tabletCount: 28}
-	c := &controlPlane{scaleCluster: startCluster(t, options), volumeCount: 56, volumeCountsByRack: make([]atomic.Int64, options.rackCount)}
+	options := clusterOptions{
+		rackCount: 8, storageNodesPerRack: 8, cohortCount: 2, serverCount: 16, serverCoreCount: 1, tabletCount: 28,
+	}
+	c := &controlPlane{
+		scaleCluster: startCluster(t, options), volumeCount: 56,
+		volumeCountsByRack: make([]atomic.Int64, options.rackCount),
+	}
 
-	// The import stops and restarts all metadata servers. A volume is audited only if the epoch of one of its nodes rises.
+	// The import stops and restarts all metadata servers. A volume is audited only if the epoch of one of its nodes
+	// rises.
 	storageNodes := c.client.GetMap().ListNodes(cluster.Node.IsUpStorage)
 	require.Len(t, storageNodes, c.rackCount*c.storageNodesPerRack)
 	c.importVolumes()
@@ -52,7 +58,8 @@ func TestStatusOfLargeCluster(t *testing.T) {
 	require.Equal(t, status.LogicalBytes, late.LogicalBytes)
 	c.waitForStatus(func(status *statusadmin.Status) bool { return len(status.Problems) == 0 })
 
-	// Every status that follows the death of a node has a problem, whether or not the map and the summaries reflect it yet.
+	// Every status that follows the death of a node has a problem, whether or not the map and the summaries reflect it
+	// yet.
 	c.singleNode.killNodes()
 	c.waitForStatus(func(status *statusadmin.Status) bool {
 		require.NotEmpty(t, status.Problems)
@@ -65,7 +72,9 @@ func TestStatusOfLargeCluster(t *testing.T) {
 	}
 	status = c.waitForStatus(func(status *statusadmin.Status) bool {
 		return slices.ContainsFunc(status.Problems, func(problem string) bool {
-			namesAllVictims := !slices.ContainsFunc(victims, func(victim *process) bool { return !strings.Contains(problem, victim.nodes[0].Name) })
+			namesAllVictims := !slices.ContainsFunc(victims, func(victim *process) bool {
+				return !strings.Contains(problem, victim.nodes[0].Name)
+			})
 			return strings.HasPrefix(problem, fmt.Sprintf("tablet %d has no quorum without", id)) && namesAllVictims
 		})
 	})

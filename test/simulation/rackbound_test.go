@@ -24,7 +24,8 @@ func TestByteBoundHoldsThroughTheLossOfThreePercentOfTheNodes(t *testing.T) {
 	assert.LessOrEqual(t, wave.WriteRatio, 1.01)
 }
 
-// Every volume of a small wave is being built when 3 of 21 nodes are cut off. docs/reference/guarantees.md states these bounds.
+// Every volume of a small wave is being built when 3 of 21 nodes are cut off. docs/reference/guarantees.md states these
+// bounds.
 func TestByteBoundHoldsWhenARackLossInterruptsEveryVolume(t *testing.T) {
 	t.Parallel()
 	for startSeconds := 4; startSeconds > 0; startSeconds-- {

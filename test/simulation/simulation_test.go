@@ -51,14 +51,16 @@ func buildAndRunTests(m *testing.M) (exitCode int, err error) {
 	}
 	defer os.RemoveAll(directory)
 	executable = filepath.Join(directory, "simulate")
-	output, err := exec.Command("go", "build", "-tags", "simulation", "-ldflags=-checklinkname=0", "-o", executable, "restripe/bench/simulate").CombinedOutput()
+	output, err := exec.Command("go", "build", "-tags", "simulation", "-ldflags=-checklinkname=0", "-o", executable,
+		"restripe/bench/simulate").CombinedOutput()
 	if err != nil {
 		return 1, fmt.Errorf("build the simulator: %w\n%s", err, output)
 	}
 	return m.Run(), nil
 }
 
-// runSimulator applies the JSON objects in changes to the scenario or the script with name, runs it, and fills in report.
+// runSimulator applies the JSON objects in changes to the scenario or the script with name, runs it, and fills in
+// report.
 func runSimulator(t testing.TB, report interface{ WriteSummary(io.Writer) }, name string, changes ...string) {
 	if testing.Short() {
 		t.Skip("slow: runs the simulator")
@@ -84,14 +86,18 @@ func runScenario(t testing.TB, name string, changes ...string) *simulation.Repor
 	assert.True(t, report.HasFinished, "the wave or a repair has not ended")
 	assert.Empty(t, report.FalselyLostNodes)
 	assert.Positive(t, report.Work.Gets.Count)
-	for _, requests := range []simulation.RequestReport{report.Baseline.Gets, report.Baseline.Puts, report.Work.Gets, report.Work.Puts} {
+	for _, requests := range []simulation.RequestReport{
+		report.Baseline.Gets, report.Baseline.Puts, report.Work.Gets, report.Work.Puts,
+	} {
 		assert.Zero(t, requests.RefusalCount+requests.WrongAnswerCount, requests.FirstError)
 	}
 	return report
 }
 
 func checkByteBound(t *testing.T, wave simulation.WaveReport) {
-	for name, ratio := range map[string]float64{"network": wave.NetworkRatio, "wire": wave.WireRatio, "read": wave.ReadRatio, "written": wave.WriteRatio} {
+	for name, ratio := range map[string]float64{
+		"network": wave.NetworkRatio, "wire": wave.WireRatio, "read": wave.ReadRatio, "written": wave.WriteRatio,
+	} {
 		assert.LessOrEqual(t, ratio, maxByteRatio, "%s bytes relative to the minimum", name)
 	}
 }
@@ -114,16 +120,18 @@ func TestByteBoundHoldsUnderLeaderKillsAndPauses(t *testing.T) {
 func TestNetworkBoundHoldsUnderRackLoss(t *testing.T) {
 	t.Parallel()
 	report := runScenario(t, "rack-loss-many-volumes")
-	// Disk reads are 1.03 to 1.045, too near the bound for a random placement: the samples of a retirement and the checksum
-	// pages weigh much in such small volumes. See journal/repair-start.md.
+	// Disk reads are 1.03 to 1.045, too near the bound for a random placement: the samples of a retirement and the
+	// checksum pages weigh much in such small volumes. See journal/repair-start.md.
 	assert.LessOrEqual(t, max(report.Wave.NetworkRatio, report.Wave.WireRatio), maxByteRatio)
 	assert.Less(t, report.Work.Gets.P99Milliseconds, 50.0)
 }
 
-// The baseline outlasts the seals and the idle connections, so the wave and the repair find every volume ready and must dial.
+// The baseline outlasts the seals and the idle connections, so the wave and the repair find every volume ready and must
+// dial.
 func TestSplitAndRepairStartWithoutABurst(t *testing.T) {
 	t.Parallel()
-	report := runScenario(t, "cohort", `{"MachineCount": 16, "RackCount": 16, "MetadataServerCount": 3, "TabletCount": 1}`,
+	report := runScenario(t, "cohort",
+		`{"MachineCount": 16, "RackCount": 16, "MetadataServerCount": 3, "TabletCount": 1}`,
 		`{"ChunkBytes": 524288, "VolumeBytes": 25165824, "LargeBytes": 1000000000, "SmallCount": 20, "GetsPerSecond": 2, "PutsPerSecond": 0.01}`,
 		`{"BaselineSeconds": 95, "RepairDelaySeconds": 2, "Faults": [{"Kind": "cut-off", "Target": "rack", "Index": 15, "StartSeconds": 0.1}]}`)
 	// Storage nodes dial connections of the control class only to probe each other.
@@ -144,7 +152,8 @@ func TestCappedSplitSendsFewPackets(t *testing.T) {
 // With a cap for each node, the busiest machine uses about 55% of its sum.
 func TestNodesShareTheCapOfTheirMachine(t *testing.T) {
 	t.Parallel()
-	report := runScenario(t, "shared-links", `{"SmallCount": 10, "GetsPerSecond": 2, "PutsPerSecond": 0, "LargeBytes": 600000000}`)
+	report := runScenario(t, "shared-links",
+		`{"SmallCount": 10, "GetsPerSecond": 2, "PutsPerSecond": 0, "LargeBytes": 600000000}`)
 	checkByteBound(t, report.Wave)
 	assert.LessOrEqual(t, report.Links.PeakShare, 1.0)
 	assert.Greater(t, report.Links.BusiestShare, 0.65)
@@ -167,7 +176,8 @@ func TestDryRunsFollowTheMeasuredDisks(t *testing.T) {
 
 func TestWindowThatClosesDuringBuildsStopsThemAndRepeatsNoBytes(t *testing.T) {
 	t.Parallel()
-	report := runScenario(t, "split", `{"SmallCount": 10, "GetsPerSecond": 1, "PutsPerSecond": 0, "LargeBytes": 200000000,
+	report := runScenario(t, "split",
+		`{"SmallCount": 10, "GetsPerSecond": 1, "PutsPerSecond": 0, "LargeBytes": 200000000,
 		"MachineCount": 16, "RackCount": 16, "NodesPerMachine": 1, "MetadataServerCount": 3, "TabletCount": 1,
 		"WindowClosesAfterSeconds": 4}`)
 	checkByteBound(t, report.Wave)
@@ -200,7 +210,8 @@ func TestHardDisksTransferLongRuns(t *testing.T) {
 // At 15 KB/s one batch takes over 6 minutes, as a full batch does at the lowest pace of a 1 Gbit/s link.
 func TestSlowRepairOutlastsTheProgressTimeout(t *testing.T) {
 	t.Parallel()
-	report := runScenario(t, "hard-disk-repair", `{"MachineCount": 16, "RackCount": 16, "MetadataServerCount": 3, "TabletCount": 1}`,
+	report := runScenario(t, "hard-disk-repair",
+		`{"MachineCount": 16, "RackCount": 16, "MetadataServerCount": 3, "TabletCount": 1}`,
 		`{"NodeLinkBytesPerSecond": 50000, "LargeBytes": 20000000, "SmallCount": 2, "GetsPerSecond": 0.1, "PutsPerSecond": 0.0001, "TimeoutSeconds": 900}`)
 	assert.Greater(t, report.Work.Seconds, 360.0, "the killed node holds no full batch")
 }

@@ -75,8 +75,10 @@ func (run *demoRun) runOnNewCluster(ctx context.Context, directory string) (err 
 		options.BasePort, options.Settings.Code.Basis = ports.BasePort, run.Basis
 		return nil
 	}
-	run.printStep("Starting %d node processes in %d racks, with the %s parity basis, in %s", options.NodeCount, options.RackCount, run.Basis, directory)
-	if run.cluster, err = devcluster.StartCluster(ctx, directory, change, devcluster.Launcher{Executable: run.Executable}); err != nil {
+	run.printStep("Starting %d node processes in %d racks, with the %s parity basis, in %s", options.NodeCount,
+		options.RackCount, run.Basis, directory)
+	if run.cluster, err = devcluster.StartCluster(ctx, directory, change,
+		devcluster.Launcher{Executable: run.Executable}); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, run.cluster.StopCluster(context.WithoutCancel(ctx))) }()
@@ -88,7 +90,9 @@ func (run *demoRun) runOnNewCluster(ctx context.Context, directory string) (err 
 	if err != nil {
 		return err
 	}
-	target := workload.Target{Endpoints: manifest.S3Endpoints, AccessKey: manifest.AccessKey, SecretKey: manifest.SecretKey, Bucket: "demo"}
+	target := workload.Target{
+		Endpoints: manifest.S3Endpoints, AccessKey: manifest.AccessKey, SecretKey: manifest.SecretKey, Bucket: "demo",
+	}
 	if run.s3Client, err = workload.NewClient(target); err != nil {
 		return err
 	}
@@ -107,10 +111,12 @@ func (run *demoRun) runSteps(ctx context.Context) error {
 	})
 	defer traffic.StopWorkers()
 	time.Sleep(warmUpDuration)
-	if err := run.convertCluster(ctx, "Merging 6+3 to 12+3", erasure.Profile{DataCount: 12, ParityCount: 3}); err != nil {
+	if err := run.convertCluster(ctx, "Merging 6+3 to 12+3",
+		erasure.Profile{DataCount: 12, ParityCount: 3}); err != nil {
 		return err
 	}
-	if err := run.convertCluster(ctx, "Splitting 12+3 to 6+3", erasure.Profile{DataCount: 6, ParityCount: 3}); err != nil {
+	if err := run.convertCluster(ctx, "Splitting 12+3 to 6+3",
+		erasure.Profile{DataCount: 6, ParityCount: 3}); err != nil {
 		return err
 	}
 	if err := verifyTraffic(ctx, traffic); err != nil {

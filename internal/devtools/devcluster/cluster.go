@@ -165,7 +165,9 @@ func (manifest *Manifest) selectStartableNodes(ctx context.Context, names []stri
 }
 
 // startProcesses starts nodes, which point into manifest, records their PIDs, and waits until they listen.
-func (cluster *Cluster) startProcesses(ctx context.Context, manifest *Manifest, nodes []*Node, onExit func(error)) error {
+func (cluster *Cluster) startProcesses(
+	ctx context.Context, manifest *Manifest, nodes []*Node, onExit func(error),
+) error {
 	var err error
 	for index := 0; index < len(nodes) && err == nil; index++ {
 		nodes[index].formatEmptyDisk()

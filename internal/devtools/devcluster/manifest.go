@@ -69,7 +69,8 @@ func ReadManifest(directory string) (*Manifest, error) {
 	path := filepath.Join(directory, manifestFileName)
 	encoded, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, errkind.NotFound.Errorf("directory %s holds no cluster: %s does not exist", directory, manifestFileName)
+		return nil, errkind.NotFound.Errorf("directory %s holds no cluster: %s does not exist", directory,
+			manifestFileName)
 	}
 	if err != nil {
 		return nil, err
@@ -80,7 +81,8 @@ func ReadManifest(directory string) (*Manifest, error) {
 		return nil, fmt.Errorf("parse %s: %w", path, err)
 	}
 	if manifest.FormatVersion != manifestFormatVersion {
-		return nil, fmt.Errorf("%s has format version %d, expected %d", path, manifest.FormatVersion, manifestFormatVersion)
+		return nil, fmt.Errorf("%s has format version %d, expected %d", path, manifest.FormatVersion,
+			manifestFormatVersion)
 	}
 	if err := manifest.Options.Validate(); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
@@ -89,7 +91,8 @@ func ReadManifest(directory string) (*Manifest, error) {
 	return &manifest, nil
 }
 
-// resolveDirectory returns the canonical path of directory, because a node's process is identified by the path of its config file.
+// resolveDirectory returns the canonical path of directory, because a node's process is identified by the path of its
+// config file.
 func resolveDirectory(directory string) (string, error) {
 	absolutePath, err := filepath.Abs(directory)
 	if err != nil {
@@ -146,7 +149,8 @@ func (manifest *Manifest) selectNodes(names []string) ([]*Node, error) {
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
 		index := slices.Index(allNames, name)
 		if index < 0 {
-			return nil, errkind.NotFound.Errorf("unknown node %q: the nodes are %s to %s", name, allNames[0], allNames[len(allNames)-1])
+			return nil, errkind.NotFound.Errorf("unknown node %q: the nodes are %s to %s", name, allNames[0],
+				allNames[len(allNames)-1])
 		}
 		nodes = append(nodes, &manifest.Nodes[index])
 	}
@@ -158,7 +162,8 @@ func (manifest *Manifest) writeFile(directory string) error {
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(filepath.Join(directory, manifestFileName), append(encoded, '\n'), 0o600, renameio.WithTempDir(directory))
+	return renameio.WriteFile(filepath.Join(directory, manifestFileName), append(encoded, '\n'), 0o600,
+		renameio.WithTempDir(directory))
 }
 
 // writeConfigFiles writes the files of the administrator and of all nodes, and generates credentials if there are none.

@@ -60,15 +60,19 @@ func (options Options) Validate() error {
 	profile := options.Settings.DefaultProfile
 	switch stripeWidth := profile.DataCount + profile.ParityCount; {
 	case options.NodeCount < stripeWidth:
-		return invalid("profile %s needs at least %d nodes, but the node count is %d", profile, stripeWidth, options.NodeCount)
+		return invalid("profile %s needs at least %d nodes, but the node count is %d", profile, stripeWidth,
+			options.NodeCount)
 	case options.RackCount < 1:
 		return invalid("rack count %d must be at least 1", options.RackCount)
 	case options.CohortCount < 1 || options.CohortCount > options.NodeCount:
-		return invalid("cohort count %d must be between 1 and the node count %d", options.CohortCount, options.NodeCount)
+		return invalid("cohort count %d must be between 1 and the node count %d", options.CohortCount,
+			options.NodeCount)
 	case options.GatewayCount < 1 || options.GatewayCount > options.NodeCount:
-		return invalid("gateway count %d must be between 1 and the node count %d", options.GatewayCount, options.NodeCount)
+		return invalid("gateway count %d must be between 1 and the node count %d", options.GatewayCount,
+			options.NodeCount)
 	case options.BasePort < 1 || options.NodeCount > maxPort || options.BasePort > maxPort+1-options.GetPortCount():
-		return invalid("base port %d: the cluster needs %d consecutive ports between 1 and %d", options.BasePort, options.GetPortCount(), maxPort)
+		return invalid("base port %d: the cluster needs %d consecutive ports between 1 and %d", options.BasePort,
+			options.GetPortCount(), maxPort)
 	case options.NodeCapacity != 0 && options.NodeCapacity < options.getMinCapacity():
 		return invalid("node capacity %s must be at least %s", options.NodeCapacity, options.getMinCapacity())
 	}
@@ -105,14 +109,16 @@ func (options Options) validateChange(stored Options) error {
 		{"chunk size", config.Size(options.Settings.ChunkSize), config.Size(stored.Settings.ChunkSize)},
 	} {
 		if option.requested != option.stored {
-			return errkind.Conflict.Errorf("the cluster was created with %s %v, which cannot change to %v", option.name, option.stored, option.requested)
+			return errkind.Conflict.Errorf("the cluster was created with %s %v, which cannot change to %v",
+				option.name, option.stored, option.requested)
 		}
 	}
 	if count, storedCount := options.Settings.Code.ParitySlots, stored.Settings.Code.ParitySlots; count < storedCount {
 		return errkind.Conflict.Errorf("parity slot count %d cannot decrease to %d", storedCount, count)
 	}
 	if options.Settings.TabletCount < stored.Settings.TabletCount {
-		return errkind.Conflict.Errorf("tablet count %d cannot decrease to %d", stored.Settings.TabletCount, options.Settings.TabletCount)
+		return errkind.Conflict.Errorf("tablet count %d cannot decrease to %d", stored.Settings.TabletCount,
+			options.Settings.TabletCount)
 	}
 	return nil
 }
@@ -123,7 +129,10 @@ func (options Options) newAdminConfig(directory, holderName string) config.Admin
 	for index := range seeds {
 		seeds[index] = options.getRPCAddress(index)
 	}
-	return config.Admin{Seeds: seeds, CredentialsFile: config.GetCredentialsPath(filepath.Join(directory, credentialsSubdirectory), holderName)}
+	return config.Admin{
+		Seeds: seeds, CredentialsFile: config.GetCredentialsPath(filepath.Join(directory, credentialsSubdirectory),
+			holderName),
+	}
 }
 
 // newServerConfig returns the node at index. A cohort is a range of consecutive nodes, so it spans the racks evenly.
@@ -144,7 +153,8 @@ func (options Options) newServerConfig(directory string, index int) config.Serve
 	if index < options.GatewayCount {
 		server.Roles, server.S3Address = append(server.Roles, config.RoleGateway), formatAddress(options.BasePort+index)
 		server.S3Domain, server.ReadCacheSize = options.S3Domain, &options.ReadCacheSize
-		server.AccessLogFile, server.AccessLogSize = filepath.Join(directory, logSubdirectory, name+".access.jsonl"), accessLogSize
+		server.AccessLogFile = filepath.Join(directory, logSubdirectory, name+".access.jsonl")
+		server.AccessLogSize = accessLogSize
 		if options.HasTLS {
 			server.S3CertificateFile = getGatewayCertificatePath(directory)
 		}

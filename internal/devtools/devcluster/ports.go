@@ -131,7 +131,8 @@ func (node *Node) waitUntilListening(ctx context.Context) error {
 				break
 			}
 			if !waitForNextPoll(ctx) {
-				return fmt.Errorf("node %s does not listen on %s (see %s): %w", node.Name, address, node.LogFile, ctx.Err())
+				return fmt.Errorf("node %s does not listen on %s (see %s): %w", node.Name, address,
+					node.LogFile, ctx.Err())
 			}
 		}
 	}

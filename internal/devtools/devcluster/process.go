@@ -42,7 +42,8 @@ func (node *Node) getArguments() []string {
 }
 
 // openProcess returns an errkind.NotFound error unless node.PID is a process with the node's arguments. A zombie
-// has no arguments. The descriptor is opened before the comparison, so a PID that is reused in between is not signalled.
+// has no arguments. The descriptor is opened before the comparison, so a PID that is reused in between is not
+// signalled.
 func (node *Node) openProcess() (*process, error) {
 	notRunningErr := errkind.NotFound.Errorf("node %s is not running", node.Name)
 	descriptor, err := unix.PidfdOpen(node.PID, 0)
@@ -54,7 +55,8 @@ func (node *Node) openProcess() (*process, error) {
 		return nil, fmt.Errorf("open process %d of node %s: %w", node.PID, node.Name, err)
 	}
 	commandLine, err := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", node.PID))
-	if _, arguments, _ := strings.Cut(string(commandLine), "\x00"); arguments == strings.Join(node.getArguments(), "\x00")+"\x00" {
+	_, arguments, _ := strings.Cut(string(commandLine), "\x00")
+	if arguments == strings.Join(node.getArguments(), "\x00")+"\x00" {
 		return &process{nodeName: node.Name, descriptor: descriptor}, nil
 	}
 	unix.Close(descriptor)
@@ -192,7 +194,8 @@ func (node *Node) startProcess(launcher Launcher, onExit func(error)) error {
 		startResult <- err
 		if err == nil {
 			_ = command.Wait() // ProcessState has the result.
-			onExit(fmt.Errorf("node %s exited (%s): %s (see %s)", name, command.ProcessState, readExitMessage(logPath, logOffset), logPath))
+			onExit(fmt.Errorf("node %s exited (%s): %s (see %s)", name, command.ProcessState,
+				readExitMessage(logPath, logOffset), logPath))
 		}
 	}()
 	if err := <-startResult; err != nil {

@@ -16,7 +16,8 @@ import (
 type OptionsChange func(*Options) error
 
 // StartCluster creates a cluster in directory, or resumes the one that is there, and returns when S3 accepts writes.
-// It applies change to the default options or to the cluster's. It starts only nodes that are not running, and stops those again if it fails.
+// It applies change to the default options or to the cluster's. It starts only nodes that are not running, and stops
+// those again if it fails.
 func StartCluster(ctx context.Context, directory string, change OptionsChange, launcher Launcher) (*Cluster, error) {
 	options, err := resolveOptions(directory, change)
 	if err != nil {
@@ -61,9 +62,12 @@ func (cluster *Cluster) startAllNodes(ctx context.Context, options Options, chan
 		return err
 	}
 	stored := manifest.Options
-	if len(nodes) < options.NodeCount && (options.LinkBandwidth != stored.LinkBandwidth || options.NodeCapacity != stored.NodeCapacity ||
-		options.S3Domain != stored.S3Domain || options.ReadCacheSize != stored.ReadCacheSize) {
-		slog.Warn("running nodes keep their link bandwidth, capacity, S3 domain and read cache size until they restart", "running_count", options.NodeCount-len(nodes))
+	if len(nodes) < options.NodeCount &&
+		(options.LinkBandwidth != stored.LinkBandwidth || options.NodeCapacity != stored.NodeCapacity ||
+			options.S3Domain != stored.S3Domain || options.ReadCacheSize != stored.ReadCacheSize) {
+		slog.Warn(
+			"running nodes keep their link bandwidth, capacity, S3 domain and read cache size until they restart",
+			"running_count", options.NodeCount-len(nodes))
 	}
 	manifest.Options = options
 	if err := manifest.writeConfigFiles(cluster.directory); err != nil {
@@ -103,7 +107,9 @@ func (cluster *Cluster) configureCluster(ctx context.Context, manifest *Manifest
 	}
 	defer client.Close()
 	if !manifest.IsInitialized {
-		request := configadmin.InitRequest{Settings: manifest.Options.Settings, AccessKey: manifest.AccessKey, SecretKey: manifest.SecretKey}
+		request := configadmin.InitRequest{
+			Settings: manifest.Options.Settings, AccessKey: manifest.AccessKey, SecretKey: manifest.SecretKey,
+		}
 		if err := client.InitializeCluster(ctx, request); err != nil {
 			return fmt.Errorf("initialize the cluster: %w", err)
 		}
@@ -118,7 +124,8 @@ func (cluster *Cluster) configureCluster(ctx context.Context, manifest *Manifest
 	if err := ensureMasterKey(ctx, client); err != nil {
 		return err
 	}
-	// The cluster owns its settings. The manifest's copy lacks any change that an administrator has made since the last start.
+	// The cluster owns its settings. The manifest's copy lacks any change that an administrator has made since the last
+	// start.
 	currentSettings, err := client.GetSettings(ctx)
 	if err != nil {
 		return err

@@ -139,13 +139,17 @@ func (endpoint *endpoint) GetTCPInfo() (*unix.TCPInfo, error) {
 		minRTT = endpoint.smoothedRTT
 	}
 	return &unix.TCPInfo{
-		State: unix.BPF_TCP_ESTABLISHED, Snd_mss: uint32(segmentBytes), Snd_cwnd: uint32(congestionWindowBytes / segmentBytes),
-		Rtt: uint32(endpoint.smoothedRTT.Microseconds()), Min_rtt: uint32(minRTT.Microseconds()),
-		Unacked: uint32((endpoint.sentBytes - endpoint.ackedBytes + segmentBytes - 1) / segmentBytes), Notsent_bytes: uint32(endpoint.unsentBytes),
-		Bytes_sent: uint64(endpoint.sentBytes), Bytes_acked: uint64(endpoint.ackedBytes), Bytes_received: uint64(endpoint.receivedBytes),
+		State: unix.BPF_TCP_ESTABLISHED, Snd_mss: uint32(segmentBytes),
+		Snd_cwnd: uint32(congestionWindowBytes / segmentBytes),
+		Rtt:      uint32(endpoint.smoothedRTT.Microseconds()), Min_rtt: uint32(minRTT.Microseconds()),
+		Unacked:       uint32((endpoint.sentBytes - endpoint.ackedBytes + segmentBytes - 1) / segmentBytes),
+		Notsent_bytes: uint32(endpoint.unsentBytes),
+		Bytes_sent:    uint64(endpoint.sentBytes), Bytes_acked: uint64(endpoint.ackedBytes),
+		Bytes_received: uint64(endpoint.receivedBytes),
 		// Only the difference from the counts of data segments is modelled.
 		Segs_out: endpoint.sentEmptyCount, Segs_in: endpoint.receivedEmptyCount,
 		Last_data_sent: uint32(time.Since(endpoint.lastSendTime).Milliseconds()),
-		Last_ack_recv:  uint32(time.Since(endpoint.lastAckTime).Milliseconds()), Last_data_recv: uint32(time.Since(endpoint.lastDataTime).Milliseconds()),
+		Last_ack_recv:  uint32(time.Since(endpoint.lastAckTime).Milliseconds()),
+		Last_data_recv: uint32(time.Since(endpoint.lastDataTime).Milliseconds()),
 	}, nil
 }

@@ -51,8 +51,8 @@ type world struct {
 	mutex        sync.Mutex
 	events       eventHeap
 	lastSequence uint64
-	// timerTicks holds the ticks for which a timer is pending. One of them is no later than the tick of the first event.
-	// Resetting a single timer instead would make the runtime scan all its timers.
+	// timerTicks holds the ticks for which a timer is pending. One of them is no later than the tick of the first
+	// event. Resetting a single timer instead would make the runtime scan all its timers.
 	timerTicks map[int64]bool
 	listeners  map[string]*listener
 	machines   map[string]*machine
@@ -65,7 +65,10 @@ type world struct {
 }
 
 func newWorld(latency time.Duration, segmentBytes int) *world {
-	return &world{timerTicks: map[int64]bool{}, listeners: map[string]*listener{}, machines: map[string]*machine{}, latency: latency, segmentBytes: segmentBytes}
+	return &world{
+		timerTicks: map[int64]bool{}, listeners: map[string]*listener{}, machines: map[string]*machine{},
+		latency: latency, segmentBytes: segmentBytes,
+	}
 }
 
 func (world *world) scheduleEvent(eventTime time.Time, action func()) {

@@ -109,7 +109,8 @@ func (machine *machine) sendPacket(destination *machine, class qos.Class, sent p
 		machine.counters.Traffic[class].PacketCount++
 		machine.counters.Traffic[class].ByteCount += int64(len(sent.payload))
 		processedTime := machine.reserveProcessor(arrivalTime, machine.model.getPacketCost(sent))
-		// The link of destination receives the packet while this one sends it, so only the former adds its transfer time.
+		// The link of destination receives the packet while this one sends it, so only the former adds its transfer
+		// time.
 		linkTime := machine.model.getLinkTime(sent)
 		departureTime := machine.sendLink.reserveTime(processedTime, linkTime)
 		machine.sentLog.addPacket(departureTime, class, sent)

@@ -27,7 +27,8 @@ func runOnLink(t *testing.T, model MachineModel, test func(*testing.T, testLink)
 	synctest.Test(t, func(t *testing.T) {
 		link := testLink{world: newWorld(time.Millisecond, 50_000)}
 		link.world.isCharging = true
-		link.client, link.server = link.world.addMachine("client", model).newProcess(), link.world.addMachine("server", model).newProcess()
+		link.client = link.world.addMachine("client", model).newProcess()
+		link.server = link.world.addMachine("server", model).newProcess()
 		listener, err := link.server.Listen(serverAddress)
 		require.NoError(t, err)
 		link.dialed, err = link.client.DialContext(t.Context(), "tcp", serverAddress)
@@ -59,7 +60,9 @@ func TestLinkLimitsTransfer(t *testing.T) {
 }
 
 func TestProcessorLimitsTransfer(t *testing.T) {
-	runOnLink(t, MachineModel{CoreCount: 1, LinkBytesPerSecond: 1e9, PacketMicroseconds: 10_000}, func(t *testing.T, link testLink) {
+	runOnLink(t, MachineModel{
+		CoreCount: 1, LinkBytesPerSecond: 1e9, PacketMicroseconds: 10_000,
+	}, func(t *testing.T, link testLink) {
 		// Each side handles 200 segments and 108 acknowledgements.
 		require.GreaterOrEqual(t, link.transferBytes(t, 10e6).Seconds(), 3.0)
 		link.world.runLocked(func() {
@@ -125,5 +128,7 @@ func TestWriteBackLeavesTheOtherBytesToTheSync(t *testing.T) {
 	file := &cachedFile{dirtyExtents: []extent{{"shard", 0, 3 * mebibyte}, {"shard", 5 * mebibyte, mebibyte}}}
 	middle := extent{"shard", mebibyte, mebibyte}
 	require.Equal(t, []extent{middle}, file.takeDirtyExtentsWithin(middle))
-	require.Equal(t, []extent{{"shard", 0, mebibyte}, {"shard", 2 * mebibyte, mebibyte}, {"shard", 5 * mebibyte, mebibyte}}, file.takeDirtyExtents())
+	require.Equal(t, []extent{
+		{"shard", 0, mebibyte}, {"shard", 2 * mebibyte, mebibyte}, {"shard", 5 * mebibyte, mebibyte},
+	}, file.takeDirtyExtents())
 }

@@ -24,7 +24,8 @@ type PeakReport struct {
 
 func (peaks PeakReport) String() string {
 	return fmt.Sprintf("packets and handshakes per storage machine %.0f %.0f, on a metadata server %.0f %.0f",
-		peaks.Storage.PacketCount, peaks.Storage.HandshakeCount, peaks.Metadata.PacketCount, peaks.Metadata.HandshakeCount)
+		peaks.Storage.PacketCount, peaks.Storage.HandshakeCount, peaks.Metadata.PacketCount,
+		peaks.Metadata.HandshakeCount)
 }
 
 // loadSample holds the totals of the storage machines, and those of each metadata server.
@@ -49,7 +50,9 @@ func computeLoad(start, end Counters, machineCount int) MachineLoad {
 	for _, traffic := range end.Traffic {
 		packetCount += traffic.PacketCount
 	}
-	return MachineLoad{float64(packetCount) / float64(machineCount), float64(end.HandshakeCount) / float64(machineCount)}
+	return MachineLoad{
+		float64(packetCount) / float64(machineCount), float64(end.HandshakeCount) / float64(machineCount),
+	}
 }
 
 // findPeaks takes one sample per sampleInterval.

@@ -68,7 +68,9 @@ func (process *process) DialContext(ctx context.Context, _, address string) (net
 	client.sendPacket(packet{kind: packetOpen})
 	defer context.AfterFunc(ctx, func() { world.runLocked(client.changed.Broadcast) })()
 	deadline := time.Now().Add(dialTimeout)
-	err := client.waitUntil(&deadline, func() bool { return client.isEstablished || client.failure != nil || ctx.Err() != nil })
+	err := client.waitUntil(&deadline, func() bool {
+		return client.isEstablished || client.failure != nil || ctx.Err() != nil
+	})
 	switch {
 	case err != nil:
 	case client.isEstablished:

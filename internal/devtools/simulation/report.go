@@ -55,8 +55,9 @@ func newPhase(scenario Scenario, counters Counters, duration time.Duration) Phas
 	machineSeconds := float64(scenario.MachineCount) * duration.Seconds()
 	phase := Phase{
 		Seconds: duration.Seconds(), Counters: counters,
-		ProcessorFraction: counters.ProcessorTime.Seconds() / machineSeconds / float64(scenario.StorageMachine.CoreCount),
-		DiskFraction:      counters.DiskTime.Seconds() / machineSeconds / float64(scenario.NodesPerMachine),
+		ProcessorFraction: counters.ProcessorTime.Seconds() / machineSeconds /
+			float64(scenario.StorageMachine.CoreCount),
+		DiskFraction: counters.DiskTime.Seconds() / machineSeconds / float64(scenario.NodesPerMachine),
 	}
 	for _, traffic := range counters.Traffic {
 		phase.SentPacketsPerSecond += float64(traffic.PacketCount) / machineSeconds
@@ -66,9 +67,11 @@ func newPhase(scenario Scenario, counters Counters, duration time.Duration) Phas
 }
 
 func (phase Phase) writeProgress(output io.Writer, elapsed time.Duration, load PeakReport) {
-	line := fmt.Sprintf("%4.0f s: processor %3.0f%%, disk %3.0f%%; %s; MB, packets and new connections:", elapsed.Seconds(), 100*phase.ProcessorFraction, 100*phase.DiskFraction, load)
+	line := fmt.Sprintf("%4.0f s: processor %3.0f%%, disk %3.0f%%; %s; MB, packets and new connections:",
+		elapsed.Seconds(), 100*phase.ProcessorFraction, 100*phase.DiskFraction, load)
 	for class, traffic := range phase.Counters.Traffic {
-		line += fmt.Sprintf(" %s %.1f %d %d;", qos.Class(class), float64(traffic.ByteCount)/1e6, traffic.PacketCount, traffic.ConnectionCount)
+		line += fmt.Sprintf(" %s %.1f %d %d;", qos.Class(class), float64(traffic.ByteCount)/1e6, traffic.PacketCount,
+			traffic.ConnectionCount)
 	}
 	fmt.Fprintln(output, line)
 }
@@ -91,11 +94,12 @@ type WaveReport struct {
 
 func newWaveReport(wave *waveadmin.ConversionReport, counters Counters) WaveReport {
 	return WaveReport{
-		HasFinished: wave.State == waveadmin.ConversionFinished, Seconds: wave.DurationSeconds, ProgressFraction: wave.ProgressFraction,
-		NetworkRatio: divideCounts(wave.Measured.NetworkBytes, wave.Minimum.NetworkBytes),
-		WireRatio:    divideCounts(counters.Traffic[qos.ClassConversion].ByteCount, wave.Minimum.NetworkBytes),
-		ReadRatio:    divideCounts(wave.Measured.DiskReadBytes, wave.Minimum.DiskReadBytes),
-		WriteRatio:   divideCounts(wave.Measured.DiskWriteBytes, wave.Minimum.DiskWriteBytes),
+		HasFinished: wave.State == waveadmin.ConversionFinished, Seconds: wave.DurationSeconds,
+		ProgressFraction: wave.ProgressFraction,
+		NetworkRatio:     divideCounts(wave.Measured.NetworkBytes, wave.Minimum.NetworkBytes),
+		WireRatio:        divideCounts(counters.Traffic[qos.ClassConversion].ByteCount, wave.Minimum.NetworkBytes),
+		ReadRatio:        divideCounts(wave.Measured.DiskReadBytes, wave.Minimum.DiskReadBytes),
+		WriteRatio:       divideCounts(wave.Measured.DiskWriteBytes, wave.Minimum.DiskWriteBytes),
 	}
 }
 
@@ -107,7 +111,8 @@ func divideCounts(dividend, divisor int64) float64 {
 type BackgroundReport struct {
 	TrafficCounters
 	PacketsPerMiB float64
-	// DiskMBPerSecond is what a disk read and wrote for them while the work was steady, which omits its start and its tail.
+	// DiskMBPerSecond is what a disk read and wrote for them while the work was steady, which omits its start and its
+	// tail.
 	DiskMBPerSecond float64
 }
 
@@ -120,7 +125,9 @@ func (counters Counters) sumBackgroundTraffic() TrafficCounters {
 }
 
 // sampleBackgroundWork runs until ctx ends, and writes a line per second to progress.
-func (c *simulatedCluster) sampleBackgroundWork(ctx context.Context, progress io.Writer) (BackgroundReport, PeakReport) {
+func (c *simulatedCluster) sampleBackgroundWork(
+	ctx context.Context, progress io.Writer,
+) (BackgroundReport, PeakReport) {
 	samples := []loadSample{c.takeLoadSample()}
 	first := samples[0].storage
 	printed, diskBytes := first, []int64{0}
@@ -131,7 +138,8 @@ func (c *simulatedCluster) sampleBackgroundWork(ctx context.Context, progress io
 		if elapsed := time.Duration(len(diskBytes)-1) * sampleInterval; elapsed%time.Second == 0 {
 			change := current
 			change.addCounters(printed, -1)
-			newPhase(c.scenario, change, time.Second).writeProgress(progress, elapsed, findPeaks(samples[len(samples)-1-samplesPerSecond:], c.scenario.MachineCount))
+			newPhase(c.scenario, change, time.Second).writeProgress(progress, elapsed,
+				findPeaks(samples[len(samples)-1-samplesPerSecond:], c.scenario.MachineCount))
 			printed = current
 		}
 	}
@@ -140,7 +148,8 @@ func (c *simulatedCluster) sampleBackgroundWork(ctx context.Context, progress io
 	traffic := total.sumBackgroundTraffic()
 	return BackgroundReport{
 		TrafficCounters: traffic, PacketsPerMiB: divideCounts(traffic.PacketCount<<20, traffic.ByteCount),
-		DiskMBPerSecond: computeSteadyRate(diskBytes) / 1e6 / float64(c.scenario.MachineCount*c.scenario.NodesPerMachine),
+		DiskMBPerSecond: computeSteadyRate(diskBytes) / 1e6 /
+			float64(c.scenario.MachineCount*c.scenario.NodesPerMachine),
 	}, findPeaks(samples, c.scenario.MachineCount)
 }
 
@@ -157,15 +166,23 @@ func computeSteadyRate(totals []int64) float64 {
 // WriteSummary writes the main figures as text.
 func (report *Report) WriteSummary(output io.Writer) {
 	for index, phase := range []Phase{report.Baseline, report.Work} {
-		fmt.Fprintf(output, "%-8s %5.1f s: get p50 %.1f, p99 %.1f, max %.0f ms; put p50 %.0f, p99 %.0f, max %.0f ms; %d of %d refused, %d wrong %s%s\n",
-			[]string{"baseline", "work"}[index], phase.Seconds, phase.Gets.P50Milliseconds, phase.Gets.P99Milliseconds, phase.Gets.MaxMilliseconds,
-			phase.Puts.P50Milliseconds, phase.Puts.P99Milliseconds, phase.Puts.MaxMilliseconds, phase.Gets.RefusalCount+phase.Puts.RefusalCount, phase.Gets.Count+phase.Puts.Count,
+		fmt.Fprintf(output,
+			"%-8s %5.1f s: get p50 %.1f, p99 %.1f, max %.0f ms; put p50 %.0f, p99 %.0f, max %.0f ms; %d of %d refused, %d wrong %s%s\n",
+			[]string{"baseline", "work"}[index], phase.Seconds, phase.Gets.P50Milliseconds, phase.Gets.P99Milliseconds,
+			phase.Gets.MaxMilliseconds,
+			phase.Puts.P50Milliseconds, phase.Puts.P99Milliseconds, phase.Puts.MaxMilliseconds,
+			phase.Gets.RefusalCount+phase.Puts.RefusalCount, phase.Gets.Count+phase.Puts.Count,
 			phase.Gets.WrongAnswerCount+phase.Puts.WrongAnswerCount, phase.Gets.FirstError, phase.Puts.FirstError)
-		fmt.Fprintf(output, "  storage machine: processor %.0f%%, disk %.0f%%, sent %.0f packets/s and %.2f MB/s; in all %d disk operations, %d seeks\n",
+		fmt.Fprintf(output,
+			"  storage machine: processor %.0f%%, disk %.0f%%, sent %.0f packets/s and %.2f MB/s; in all %d disk operations, %d seeks\n",
 			100*phase.ProcessorFraction, 100*phase.DiskFraction, phase.SentPacketsPerSecond, phase.SentMBPerSecond,
 			phase.Counters.DiskOperationCount, phase.Counters.SeekCount)
-		fmt.Fprintf(output, "  %d MiB stored for %d MiB; sent %d MiB for conversion, %d for repair and %d for packing\n", phase.StoredBytes>>20, phase.LogicalBytes>>20,
-			phase.Counters.Traffic[qos.ClassConversion].ByteCount>>20, phase.Counters.Traffic[qos.ClassRepair].ByteCount>>20, phase.Counters.Traffic[qos.ClassPacking].ByteCount>>20)
+		fmt.Fprintf(output,
+			"  %d MiB stored for %d MiB; sent %d MiB for conversion, %d for repair and %d for packing\n",
+			phase.StoredBytes>>20, phase.LogicalBytes>>20,
+			phase.Counters.Traffic[qos.ClassConversion].ByteCount>>20,
+			phase.Counters.Traffic[qos.ClassRepair].ByteCount>>20,
+			phase.Counters.Traffic[qos.ClassPacking].ByteCount>>20)
 	}
 	for _, drain := range report.Drains {
 		fmt.Fprintf(output, "drain: %.1f s (planned %.1f)\n", drain.Seconds, drain.PlannedSeconds)
@@ -174,8 +191,10 @@ func (report *Report) WriteSummary(output io.Writer) {
 		fmt.Fprintf(output, "gc: %.1f s\n", report.CollectionSeconds)
 	}
 	wave, background := report.Wave, report.Background
-	fmt.Fprintf(output, "wave: %.0f%% in %.1f s (planned %.1f, at least %.1f); times the minimum: network %.3f (on the wire %.3f), read %.3f, written %.3f\n",
-		100*wave.ProgressFraction, wave.Seconds, wave.PlannedSeconds, wave.MinSeconds, wave.NetworkRatio, wave.WireRatio, wave.ReadRatio, wave.WriteRatio)
+	fmt.Fprintf(output,
+		"wave: %.0f%% in %.1f s (planned %.1f, at least %.1f); times the minimum: network %.3f (on the wire %.3f), read %.3f, written %.3f\n",
+		100*wave.ProgressFraction, wave.Seconds, wave.PlannedSeconds, wave.MinSeconds, wave.NetworkRatio,
+		wave.WireRatio, wave.ReadRatio, wave.WriteRatio)
 	fmt.Fprintf(output, "background: %d MiB, %.0f packets per MiB, %d connections, %.1f MB/s per disk\n",
 		background.ByteCount>>20, background.PacketsPerMiB, background.ConnectionCount, background.DiskMBPerSecond)
 	fmt.Fprintf(output, "links: %s\n", report.Links)

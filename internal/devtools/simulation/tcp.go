@@ -89,7 +89,8 @@ type endpoint struct {
 	unackedCount              int
 	unackedDelay              time.Duration
 	lastDataTime, lastAckTime time.Time
-	// remainingQuickAcks applies unless isInteractive, which holds from a prompt reply until an acknowledgement has waited in vain.
+	// remainingQuickAcks applies unless isInteractive, which holds from a prompt reply until an acknowledgement has
+	// waited in vain.
 	remainingQuickAcks  int
 	isInteractive       bool
 	smoothedRTT, minRTT time.Duration
@@ -130,7 +131,8 @@ func (endpoint *endpoint) resetEndpoint() {
 // sendSegments sends what the windows admit. The receive window is read from the peer, without packets that update it.
 func (endpoint *endpoint) sendSegments() {
 	for len(endpoint.unsent) > 0 {
-		if endpoint.sentBytes-endpoint.ackedBytes >= congestionWindowBytes || endpoint.sentBytes-endpoint.peer.readBytes >= receiveBufferBytes {
+		if endpoint.sentBytes-endpoint.ackedBytes >= congestionWindowBytes ||
+			endpoint.sentBytes-endpoint.peer.readBytes >= receiveBufferBytes {
 			return
 		}
 		segment := packet{kind: packetData, payload: endpoint.unsent[0], isHandshake: endpoint.sentBytes == 0}
@@ -188,7 +190,9 @@ func (endpoint *endpoint) isCut() bool {
 }
 
 func (endpoint *endpoint) passToPeer(sent packet) {
-	endpoint.peer.machine.receivePacket(endpoint.machine, endpoint.class, sent, func() { endpoint.peer.handlePacket(sent) })
+	endpoint.peer.machine.receivePacket(endpoint.machine, endpoint.class, sent, func() {
+		endpoint.peer.handlePacket(sent)
+	})
 }
 
 func (endpoint *endpoint) scheduleRetransmission(deadline time.Time, delay time.Duration) {
@@ -242,7 +246,8 @@ func (endpoint *endpoint) handlePacket(received packet) {
 		endpoint.hasPeerFinished = true
 		endpoint.sendPacket(packet{kind: packetAck})
 	default:
-		endpoint.unread, endpoint.receivedBytes = append(endpoint.unread, received.payload), endpoint.receivedBytes+int64(len(received.payload))
+		endpoint.unread = append(endpoint.unread, received.payload)
+		endpoint.receivedBytes += int64(len(received.payload))
 		endpoint.acknowledgeData()
 	}
 	endpoint.changed.Broadcast()

@@ -212,7 +212,9 @@ func (run *yearRun) replaceObjects(ctx context.Context, month int) error {
 	if len(run.objects) == 0 {
 		rowCount = run.script.InitialRowCount
 	}
-	run.random.Shuffle(len(run.objects), func(a, b int) { run.objects[a], run.objects[b] = run.objects[b], run.objects[a] })
+	run.random.Shuffle(len(run.objects), func(a, b int) {
+		run.objects[a], run.objects[b] = run.objects[b], run.objects[a]
+	})
 	deletedCount := min(len(run.objects), rowCount/4)
 	if err := run.clients[0].DeleteObjects(ctx, run.objects[:deletedCount]); err != nil {
 		return err
@@ -235,7 +237,9 @@ func (run *yearRun) importFailureRates(ctx context.Context, month int) error {
 		for age := range importedDayCount {
 			earlierCount := int(expectedCount)
 			expectedCount += cohort.getFailurePercent(float64(month) - float64(age)/30)
-			history[today-durability.Day(age)] = durability.Sample{DiskDays: importedDiskCount, FailureCount: int(expectedCount) - earlierCount}
+			history[today-durability.Day(age)] = durability.Sample{
+				DiskDays: importedDiskCount, FailureCount: int(expectedCount) - earlierCount,
+			}
 		}
 		request.Cohorts[cohort.Name] = advice.ModelHistories{cohort.Name: history}
 	}
@@ -253,7 +257,8 @@ func (run *yearRun) waitForAdvice(ctx context.Context) error {
 			return err
 		}
 		isActive := status.Conversion != nil && status.Conversion.State != waveadmin.ConversionFinished
-		if sentBytes := run.sumStorageCounters().Traffic[qos.ClassConversion].ByteCount; isActive && !run.window.IsOpen(time.Now()) {
+		if sentBytes := run.sumStorageCounters().Traffic[qos.ClassConversion].ByteCount; isActive &&
+			!run.window.IsOpen(time.Now()) {
 			run.report.BytesOutsideWindow += sentBytes - startBytes + status.Conversion.ConvertedBytes
 			startBytes, hasWaited = sentBytes, true
 		}

@@ -55,7 +55,10 @@ func NewYearScript() YearScript {
 		Window: "22:00-06:00 Europe/Berlin", LeadSeconds: 20,
 		Cohorts: []CohortScript{
 			{Name: "old", LastMonth: 10, FailureMonths: []int{4, 7}, InitialPercent: 6, MonthlyIncrease: 0.3},
-			{Name: "aging", LastMonth: never, FailureMonths: []int{9, 12}, InitialPercent: 1.5, AgingMonth: 2, MonthlyIncrease: 0.8},
+			{
+				Name: "aging", LastMonth: never, FailureMonths: []int{9, 12}, InitialPercent: 1.5, AgingMonth: 2,
+				MonthlyIncrease: 0.8,
+			},
 			{Name: "new", FirstMonth: 7, LastMonth: never, FailureMonths: []int{11}, InitialPercent: 1},
 		},
 		NodesPerCohort: 20, RackCount: 10, ChunkBytes: 64 << 10, InitialRowCount: 160, MonthlyRowCount: 16,
@@ -68,9 +71,11 @@ func (script YearScript) getScenario() Scenario {
 	return Scenario{
 		Seed: 1, RackCount: script.RackCount, MetadataServerCount: 9, GatewayCount: 1, TabletCount: 1,
 		StorageMachine: physicalMachine, ServerMachine: physicalMachine, Disk: solidStateDisk,
-		LatencyMicroseconds: 100, SegmentBytes: 59_948, NodeLinkBytesPerSecond: int64(physicalMachine.LinkBytesPerSecond),
-		ChunkBytes: script.ChunkBytes, VolumeBytes: rowsPerVolume * script.ChunkBytes * int64(wideProfile.DataCount),
-		RepairDelaySeconds: 5, InitialProfile: narrowProfile,
+		LatencyMicroseconds: 100, SegmentBytes: 59_948,
+		NodeLinkBytesPerSecond: int64(physicalMachine.LinkBytesPerSecond),
+		ChunkBytes:             script.ChunkBytes,
+		VolumeBytes:            rowsPerVolume * script.ChunkBytes * int64(wideProfile.DataCount),
+		RepairDelaySeconds:     5, InitialProfile: narrowProfile,
 	}
 }
 
@@ -79,7 +84,8 @@ type YearReport struct {
 	Months []MonthReport
 	// Waves is the cluster's history, the latest first.
 	Waves []*waveadmin.ConversionReport
-	// WindowWaitCount reviews had a wave that waited for the window. BytesOutsideWindow were sent or converted meanwhile.
+	// WindowWaitCount reviews had a wave that waited for the window. BytesOutsideWindow were sent or converted
+	// meanwhile.
 	WindowWaitCount    int
 	BytesOutsideWindow int64
 	// The network bytes are the simulator's own count. Those of repairs include drains.
@@ -115,8 +121,10 @@ func (month *MonthReport) setState(status *statusadmin.Status, cohorts []waveadm
 }
 
 func (month MonthReport) writeLine(output io.Writer) {
-	fmt.Fprintf(output, "%s: %3d MiB at %.3fx, %.1f nines; %s\n", month.Time.Format("2006-01-02 15:04"), month.LogicalBytes>>20,
-		divideCounts(month.StoredBytes, month.LogicalBytes), month.MinNines, strings.Join(slices.Concat(month.Policies, month.Events), ", "))
+	fmt.Fprintf(output, "%s: %3d MiB at %.3fx, %.1f nines; %s\n", month.Time.Format("2006-01-02 15:04"),
+		month.LogicalBytes>>20,
+		divideCounts(month.StoredBytes, month.LogicalBytes), month.MinNines,
+		strings.Join(slices.Concat(month.Policies, month.Events), ", "))
 }
 
 // GetMeanOverhead returns the stored bytes of all reviews per logical byte.
@@ -145,11 +153,16 @@ func (report *YearReport) WriteSummary(output io.Writer) {
 	const mebibyte = 1 << 20
 	measured, minimum, fullRewrite := report.SumWaves()
 	fmt.Fprintf(output, "mean space %.3fx; %d objects verified\n", report.GetMeanOverhead(), report.VerifiedObjectCount)
-	fmt.Fprintf(output, "%d waves sent %.1f MiB (minimum %.1f, full rewrite %.1f), read %.1f (%.1f) and wrote %.1f (%.1f)\n", len(report.Waves),
-		float64(measured.NetworkBytes)/mebibyte, float64(minimum.NetworkBytes)/mebibyte, float64(fullRewrite.NetworkBytes)/mebibyte,
+	fmt.Fprintf(output,
+		"%d waves sent %.1f MiB (minimum %.1f, full rewrite %.1f), read %.1f (%.1f) and wrote %.1f (%.1f)\n",
+		len(report.Waves),
+		float64(measured.NetworkBytes)/mebibyte, float64(minimum.NetworkBytes)/mebibyte,
+		float64(fullRewrite.NetworkBytes)/mebibyte,
 		float64(measured.DiskReadBytes)/mebibyte, float64(minimum.DiskReadBytes)/mebibyte,
 		float64(measured.DiskWriteBytes)/mebibyte, float64(minimum.DiskWriteBytes)/mebibyte)
-	fmt.Fprintf(output, "%d reviews waited for the window, and moved %d bytes outside it\n", report.WindowWaitCount, report.BytesOutsideWindow)
-	fmt.Fprintf(output, "on the wire: %d MiB for conversion, %d for repairs and drains; %d MiB of background disk transfers\n",
+	fmt.Fprintf(output, "%d reviews waited for the window, and moved %d bytes outside it\n", report.WindowWaitCount,
+		report.BytesOutsideWindow)
+	fmt.Fprintf(output,
+		"on the wire: %d MiB for conversion, %d for repairs and drains; %d MiB of background disk transfers\n",
 		report.ConversionNetworkBytes>>20, report.RepairNetworkBytes>>20, report.BackgroundDiskBytes>>20)
 }

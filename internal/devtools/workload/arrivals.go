@@ -16,7 +16,8 @@ import (
 // timerResolution exceeds the error of a Go timer on Linux, which is up to 1 ms in an idle process.
 const timerResolution = 2 * time.Millisecond
 
-var errNotSent = errors.New("not sent, because the limit of concurrent requests was reached for the whole request timeout")
+var errNotSent = errors.New(
+	"not sent, because the limit of concurrent requests was reached for the whole request timeout")
 
 // runClosedLoop starts each request of a worker when its previous one has ended.
 func (run *benchmarkRun) runClosedLoop(ctx, scheduleContext context.Context) {
@@ -44,7 +45,9 @@ func (run *benchmarkRun) runOpenLoop(ctx, scheduleContext context.Context) {
 	defer requests.Wait()
 	var endOffset atomic.Int64
 	endOffset.Store(int64(run.options.Duration))
-	defer context.AfterFunc(scheduleContext, func() { endOffset.Store(int64(min(time.Since(run.startTime), run.options.Duration))) })()
+	defer context.AfterFunc(scheduleContext, func() {
+		endOffset.Store(int64(min(time.Since(run.startTime), run.options.Duration)))
+	})()
 
 	var offset float64
 	for range run.options.MaxRequestCount {

@@ -42,14 +42,18 @@ func (client *Client) LoadObjects(ctx context.Context, objects []Object, options
 
 // RemoveObjects deletes the keys of objects.
 func (client *Client) RemoveObjects(ctx context.Context, objects []Object, options BatchOptions) (BatchReport, error) {
-	return client.runBatch(ctx, deleteOperation, objects, options, &failureLog{}, func(gateway gateway, ctx context.Context, object Object) error {
-		return gateway.deleteObject(ctx, object.Key)
-	})
+	return client.runBatch(ctx, deleteOperation, objects, options, &failureLog{},
+		func(gateway gateway, ctx context.Context, object Object) error {
+			return gateway.deleteObject(ctx, object.Key)
+		})
 }
 
 // VerifyDataSet reads every byte of live, and checks that the keys of deleted do not exist.
-func (client *Client) VerifyDataSet(ctx context.Context, live, deleted []Object, options BatchOptions) (BatchReport, error) {
-	return client.runBatch(ctx, getOperation, listExpectedObjects(live, deleted), options, &failureLog{}, gateway.verifyWholeObject)
+func (client *Client) VerifyDataSet(
+	ctx context.Context, live, deleted []Object, options BatchOptions,
+) (BatchReport, error) {
+	return client.runBatch(ctx, getOperation, listExpectedObjects(live, deleted), options, &failureLog{},
+		gateway.verifyWholeObject)
 }
 
 // listExpectedObjects represents each deleted object by version 0, as verifyObject expects.
@@ -74,7 +78,8 @@ type batch struct {
 }
 
 func (client *Client) runBatch(
-	ctx context.Context, kind operationKind, objects []Object, options BatchOptions, log *failureLog, action objectAction,
+	ctx context.Context, kind operationKind, objects []Object, options BatchOptions, log *failureLog,
+	action objectAction,
 ) (BatchReport, error) {
 	batch := &batch{client: client, kind: kind, options: options, log: log, action: action}
 	var (
@@ -87,7 +92,8 @@ func (client *Client) runBatch(
 	startTime := time.Now()
 	for range options.Concurrency {
 		workers.Go(func() {
-			for index := int(nextIndex.Add(1) - 1); index < len(objects) && ctx.Err() == nil; index = int(nextIndex.Add(1) - 1) {
+			for index := int(nextIndex.Add(1) - 1); index < len(objects) &&
+				ctx.Err() == nil; index = int(nextIndex.Add(1) - 1) {
 				err := batch.processObject(ctx, objects[index], index)
 				mutex.Lock()
 				if err == nil {

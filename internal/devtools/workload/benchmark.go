@@ -25,8 +25,8 @@ const (
 	readBackConcurrency = 32
 )
 
-// BenchmarkOptions describes a benchmark. Gets and listings read Objects, puts create new keys, and deletes remove the objects
-// of earlier puts, so the benchmark does not change Objects and knows the one right answer to every request.
+// BenchmarkOptions describes a benchmark. Gets and listings read Objects, puts create new keys, and deletes remove the
+// objects of earlier puts, so the benchmark does not change Objects and knows the one right answer to every request.
 type BenchmarkOptions struct {
 	Duration time.Duration
 	// MaxRequestCount ends the run early. 0 is no limit.
@@ -36,7 +36,8 @@ type BenchmarkOptions struct {
 	// Concurrency is the number of requests in flight in a closed loop, and their limit in an open loop.
 	Concurrency int
 	Operations  OperationMix
-	// Objects exist, have sizes from Sizes, and are in the order of their keys. No other key with KeyPrefix is among them.
+	// Objects exist, have sizes from Sizes, and are in the order of their keys. No other key with KeyPrefix is among
+	// them.
 	Objects   []Object
 	KeyPrefix string
 	// ListKeyCount is the max-keys of a listing, which starts at an object that is selected like that of a get.
@@ -96,7 +97,9 @@ type writtenObjects struct {
 
 // RunBenchmark measures until the duration has passed or stop is closed, and waits for the requests in flight.
 // It returns a report also with an error, unless the run did not start. A refusal is a miss, not an error.
-func (client *Client) RunBenchmark(ctx context.Context, stop <-chan struct{}, options BenchmarkOptions) (*BenchmarkReport, error) {
+func (client *Client) RunBenchmark(
+	ctx context.Context, stop <-chan struct{}, options BenchmarkOptions,
+) (*BenchmarkReport, error) {
 	run := client.newBenchmarkRun(options)
 	if options.Operations.HasReads() {
 		if err := run.checkDataSet(ctx); err != nil {
@@ -117,9 +120,10 @@ func (client *Client) newBenchmarkRun(options BenchmarkOptions) *benchmarkRun {
 	options.MaxRequestCount = cmp.Or(options.MaxRequestCount, math.MaxInt64)
 	run := &benchmarkRun{
 		client: client, options: options, keyPrefix: "run/" + cryptorand.Text()[:8] + "/",
-		rankedObjects: slices.Clone(options.Objects), ranks: newZipfDistribution(len(options.Objects), options.ZipfExponent),
-		classes:    slices.Concat(options.Sizes, options.PutSizes),
-		statistics: statistics{totals: map[measurementKey]*accumulator{}, startDelays: newAccumulator()},
+		rankedObjects: slices.Clone(options.Objects),
+		ranks:         newZipfDistribution(len(options.Objects), options.ZipfExponent),
+		classes:       slices.Concat(options.Sizes, options.PutSizes),
+		statistics:    statistics{totals: map[measurementKey]*accumulator{}, startDelays: newAccumulator()},
 	}
 	rand.New(rand.NewPCG(0, 0)).Shuffle(len(run.rankedObjects), func(left, right int) {
 		run.rankedObjects[left], run.rankedObjects[right] = run.rankedObjects[right], run.rankedObjects[left]
@@ -140,7 +144,8 @@ func (run *benchmarkRun) checkDataSet(ctx context.Context) error {
 	if len(objects) == 0 {
 		return errors.New("the data set has no object to get")
 	}
-	_, err := run.client.runBatch(ctx, getOperation, objects[len(objects)-1:], BatchOptions{Concurrency: 1}, &failureLog{},
+	_, err := run.client.runBatch(ctx, getOperation, objects[len(objects)-1:], BatchOptions{Concurrency: 1},
+		&failureLog{},
 		func(gateway gateway, ctx context.Context, object Object) error {
 			_, err := gateway.verifyObject(ctx, object, Range{Length: min(1, object.Size)})
 			return err
@@ -180,14 +185,17 @@ func (run *benchmarkRun) measureRequests(ctx context.Context, stop <-chan struct
 	return &BenchmarkReport{
 		StartTime: run.startTime, DurationSeconds: duration.Seconds(),
 		Measurements:     run.statistics.listMeasurements(run.classNames, duration),
-		ClientCPUSeconds: (getCPUTime() - startCPUTime).Seconds(), StartDelayP99: run.statistics.startDelays.getPercentile(99),
+		ClientCPUSeconds: (getCPUTime() - startCPUTime).Seconds(),
+		StartDelayP99:    run.statistics.startDelays.getPercentile(99),
 	}, err
 }
 
 func (run *benchmarkRun) finishWrites(ctx context.Context, report *BenchmarkReport) error {
-	options, written := BatchOptions{Concurrency: readBackConcurrency, RetryTimeout: run.options.RetryTimeout}, &run.written
+	options := BatchOptions{Concurrency: readBackConcurrency, RetryTimeout: run.options.RetryTimeout}
+	written := &run.written
 	if run.options.ShouldReadBack {
-		readBack, err := run.client.runBatch(ctx, getOperation, listExpectedObjects(written.live, written.deleted), options, &run.log, gateway.verifyWholeObject)
+		readBack, err := run.client.runBatch(ctx, getOperation, listExpectedObjects(written.live, written.deleted),
+			options, &run.log, gateway.verifyWholeObject)
 		if report.ReadBackCount = readBack.ObjectCount; err != nil {
 			return fmt.Errorf("read back the written keys: %w", err)
 		}
@@ -211,7 +219,10 @@ type plannedRequest struct {
 // planRequest replaces a delete with a put while the run has no object to delete.
 func (run *benchmarkRun) planRequest(random *rand.Rand, scheduledTime time.Time) plannedRequest {
 	options, gateways := &run.options, run.client.gateways
-	request := plannedRequest{gateway: gateways[random.IntN(len(gateways))], scheduledTime: scheduledTime, kind: options.Operations.selectKind(random)}
+	request := plannedRequest{
+		gateway: gateways[random.IntN(len(gateways))], scheduledTime: scheduledTime,
+		kind: options.Operations.selectKind(random),
+	}
 	if request.kind == listOperation {
 		request.object = run.rankedObjects[run.ranks.selectRank(random)]
 		return request
@@ -231,7 +242,9 @@ func (run *benchmarkRun) planRequest(random *rand.Rand, scheduledTime time.Time)
 	}
 	version := run.lastVersion.Add(1)
 	request.kind = putOperation
-	request.object = Object{Key: fmt.Sprintf("%s%08d", run.keyPrefix, version), Version: version, Size: options.PutSizes.selectSize(random)}
+	request.object = Object{
+		Key: fmt.Sprintf("%s%08d", run.keyPrefix, version), Version: version, Size: options.PutSizes.selectSize(random),
+	}
 	return request
 }
 
@@ -242,7 +255,8 @@ func (run *benchmarkRun) sendRequest(ctx context.Context, request plannedRequest
 	case getOperation:
 		result, err = request.gateway.verifyObject(ctx, request.object, request.byteRange)
 	case listOperation:
-		err = run.client.verifyListing(ctx, request.gateway, run.listings.newQuery(request.object, run.options.ListKeyCount))
+		err = run.client.verifyListing(ctx, request.gateway,
+			run.listings.newQuery(request.object, run.options.ListKeyCount))
 	case putOperation:
 		err = request.gateway.putObject(ctx, request.object)
 	default:
@@ -254,7 +268,8 @@ func (run *benchmarkRun) sendRequest(ctx context.Context, request plannedRequest
 
 func (run *benchmarkRun) recordOutcome(request plannedRequest, sendTime, responseTime time.Time, err error) {
 	outcome := sample{kind: request.kind, latency: responseTime.Sub(request.scheduledTime), isMiss: err != nil}
-	outcome.sizeClass, outcome.byteCount = run.classNames[run.classes.findClass(request.object.Size)], request.object.Size
+	outcome.sizeClass = run.classNames[run.classes.findClass(request.object.Size)]
+	outcome.byteCount = request.object.Size
 	switch {
 	case request.byteRange != (Range{}):
 		outcome.sizeClass, outcome.byteCount = rangeClass, request.byteRange.Length
@@ -269,7 +284,9 @@ func (run *benchmarkRun) recordOutcome(request plannedRequest, sendTime, respons
 		run.written.addObject(request.object, request.kind, err)
 	}
 	if err != nil {
-		run.log.recordFailure(Refusal{request.gateway.endpoint, string(request.kind), request.object.Key, sendTime, time.Now(), err})
+		run.log.recordFailure(Refusal{
+			request.gateway.endpoint, string(request.kind), request.object.Key, sendTime, time.Now(), err,
+		})
 	}
 }
 

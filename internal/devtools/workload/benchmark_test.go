@@ -16,7 +16,9 @@ import (
 )
 
 // loadBenchmarkOptions loads a data set, and returns a closed loop of requestCount requests on it.
-func loadBenchmarkOptions(t testing.TB, client *Client, sizesText, mixText string, requestCount int64) BenchmarkOptions {
+func loadBenchmarkOptions(
+	t testing.TB, client *Client, sizesText, mixText string, requestCount int64,
+) BenchmarkOptions {
 	sizes, err := ParseSizeMix(sizesText)
 	require.NoError(t, err)
 	mix, err := ParseOperationMix(mixText)
@@ -26,8 +28,10 @@ func loadBenchmarkOptions(t testing.TB, client *Client, sizesText, mixText strin
 	_, err = client.LoadObjects(t.Context(), objects, BatchOptions{Concurrency: 1, RetryTimeout: time.Minute})
 	require.NoError(t, err)
 	return BenchmarkOptions{
-		Duration: time.Hour, MaxRequestCount: requestCount, Concurrency: 4, Operations: mix, Objects: objects, Sizes: sizes, PutSizes: sizes,
-		ZipfExponent: 0.99, RangeThreshold: 16 << 10, RangeSize: 1000, ShouldReadBack: true, ShouldCleanUp: true, RetryTimeout: time.Minute,
+		Duration: time.Hour, MaxRequestCount: requestCount, Concurrency: 4, Operations: mix, Objects: objects,
+		Sizes: sizes, PutSizes: sizes,
+		ZipfExponent: 0.99, RangeThreshold: 16 << 10, RangeSize: 1000, ShouldReadBack: true, ShouldCleanUp: true,
+		RetryTimeout: time.Minute,
 	}
 }
 
@@ -51,7 +55,8 @@ func TestBenchmarkCountsEveryRequest(t *testing.T) {
 
 		rows := getMeasurements(report)
 		require.EqualValues(t, 600, rows["get all"].Count+rows["put all"].Count+rows["delete all"].Count)
-		require.Positive(t, min(rows["get 1KiB"].Count, rows["get range"].Count, rows["put 20KiB-30KiB"].Count, rows["delete all"].Count))
+		require.Positive(t, min(rows["get 1KiB"].Count, rows["get range"].Count, rows["put 20KiB-30KiB"].Count,
+			rows["delete all"].Count))
 		require.Equal(t, 1024*rows["get 1KiB"].Count+1000*rows["get range"].Count, rows["get all"].ByteCount)
 		require.Equal(t, rows["put all"].Count, report.ReadBackCount)
 		require.Equal(t, len(options.Objects), store.countObjects(), "only the data set remains")
@@ -146,7 +151,9 @@ func TestTimeSeriesHasRowsForIdleSeconds(t *testing.T) {
 	var output bytes.Buffer
 	startTime := time.Unix(100, 0)
 	series := newTimeSeries(&output, startTime, OperationMix{{getOperation, 1}})
-	series.addSample(sample{kind: getOperation, byteCount: 7, latency: 2 * time.Millisecond}, startTime.Add(time.Millisecond))
+	series.addSample(sample{
+		kind: getOperation, byteCount: 7, latency: 2 * time.Millisecond,
+	}, startTime.Add(time.Millisecond))
 	series.addSample(sample{kind: getOperation, isMiss: true}, startTime.Add(2500*time.Millisecond))
 	require.NoError(t, series.finishSeries(startTime.Add(2600*time.Millisecond)))
 	require.Equal(t, `unix_time,second,operation,count,miss_count,bytes,p50_ms,p99_ms,p999_ms,max_ms

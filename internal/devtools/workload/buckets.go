@@ -14,7 +14,8 @@ import (
 
 const bucketConcurrency = 16
 
-// bucketSet assigns each key to a bucket by its hash. Bucket number n, counted from 1, gets a share proportional to 1/n.
+// bucketSet assigns each key to a bucket by its hash. Bucket number n, counted from 1, gets a share proportional to
+// 1/n.
 type bucketSet struct {
 	names  []string
 	shares zipfDistribution

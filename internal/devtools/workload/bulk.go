@@ -25,9 +25,10 @@ func (client *Client) PutObjects(ctx context.Context, objects []Object) error {
 
 // DeleteObjects deletes the keys of objects.
 func (client *Client) DeleteObjects(ctx context.Context, objects []Object) error {
-	return client.processObjects(ctx, "delete", objects, func(gateway gateway, ctx context.Context, object Object) error {
-		return gateway.deleteObject(ctx, object.Key)
-	})
+	return client.processObjects(ctx, "delete", objects,
+		func(gateway gateway, ctx context.Context, object Object) error {
+			return gateway.deleteObject(ctx, object.Key)
+		})
 }
 
 // VerifyObjects reads every byte of objects, which must be the current versions of their keys.
@@ -62,7 +63,8 @@ func (client *Client) processObjects(
 		gateway := client.gateways[index%len(client.gateways)]
 		group.Go(func() error {
 			if err := process(gateway, groupContext, object); err != nil {
-				return fmt.Errorf("%s %q (%d bytes) through %s: %w", operationName, object.Key, object.Size, gateway.endpoint, err)
+				return fmt.Errorf("%s %q (%d bytes) through %s: %w", operationName, object.Key, object.Size,
+					gateway.endpoint, err)
 			}
 			return nil
 		})

@@ -42,13 +42,16 @@ func (client *Client) RunCheck(
 	summary, recorder := traffic.GetReport(), traffic.recorder
 	report := CheckReport{
 		StartTime: traffic.startTime, DurationSeconds: time.Since(traffic.startTime).Seconds(),
-		GetCount: summary.GetCount, PutCount: summary.PutCount, DeleteCount: summary.DeleteCount, VersionedCount: summary.VersionedCount,
-		ReadLatencyP50Milliseconds: getMilliseconds(summary.ReadLatencyP50), ReadLatencyP99Milliseconds: getMilliseconds(summary.ReadLatencyP99),
-		SlowestRequests: recorder.slowestRequests,
+		GetCount: summary.GetCount, PutCount: summary.PutCount, DeleteCount: summary.DeleteCount,
+		VersionedCount:             summary.VersionedCount,
+		ReadLatencyP50Milliseconds: getMilliseconds(summary.ReadLatencyP50),
+		ReadLatencyP99Milliseconds: getMilliseconds(summary.ReadLatencyP99),
+		SlowestRequests:            recorder.slowestRequests,
 	}
 	batchReport, err := traffic.readFinalState(ctx, finalReads)
 	versionsReport, versionsErr := traffic.readAllVersions(ctx, finalReads)
-	report.FinalReadCount, report.FailedFinalReadCount = batchReport.ObjectCount+versionsReport.ObjectCount, batchReport.FailedCount+versionsReport.FailedCount
+	report.FinalReadCount = batchReport.ObjectCount + versionsReport.ObjectCount
+	report.FailedFinalReadCount = batchReport.FailedCount + versionsReport.FailedCount
 	if err = cmp.Or(err, versionsErr); err != nil {
 		err = fmt.Errorf("final reads: %w", err)
 	}
@@ -76,13 +79,14 @@ func (traffic *Traffic) readFinalState(ctx context.Context, options BatchOptions
 		objects = append(objects, Object{Key: traffic.keys[index].name})
 	}
 	objects = append(objects, traffic.recorder.writeOnceObjects...)
-	return traffic.client.runBatch(ctx, getOperation, objects, options, &traffic.recorder.log, func(gateway gateway, ctx context.Context, object Object) error {
-		if object.Version != 0 {
-			return gateway.verifyWholeObject(ctx, object)
-		}
-		_, err := traffic.readKey(ctx, gateway, object.Key, Range{})
-		return err
-	})
+	return traffic.client.runBatch(ctx, getOperation, objects, options, &traffic.recorder.log,
+		func(gateway gateway, ctx context.Context, object Object) error {
+			if object.Version != 0 {
+				return gateway.verifyWholeObject(ctx, object)
+			}
+			_, err := traffic.readKey(ctx, gateway, object.Key, Range{})
+			return err
+		})
 }
 
 func getMilliseconds(duration time.Duration) float64 {

@@ -23,7 +23,9 @@ func runCheck(t *testing.T, handler http.Handler, retryTimeout time.Duration, on
 		}
 		handler.ServeHTTP(writer, request)
 	})
-	options := TrafficOptions{WorkerCount: 4, KeyCount: 8, MaxObjectSize: 4096, HasWriteOnceKeys: true, ToleratesSilentGateways: true}
+	options := TrafficOptions{
+		WorkerCount: 4, KeyCount: 8, MaxObjectSize: 4096, HasWriteOnceKeys: true, ToleratesSilentGateways: true,
+	}
 	return newTestClient(t, Target{}, countingHandler, countingHandler).
 		RunCheck(t.Context(), stop, time.Hour, options, BatchOptions{Concurrency: 4, RetryTimeout: retryTimeout})
 }
@@ -45,7 +47,9 @@ func TestCheckRetriesFinalReadsThroughOutage(t *testing.T) {
 		t.Skip("slow")
 	}
 	var outageCount atomic.Int64
-	report, err := runCheck(t, newOutageHandler(newFakeStore(noFault), &outageCount), time.Hour, func() { outageCount.Store(30) })
+	report, err := runCheck(t, newOutageHandler(newFakeStore(noFault), &outageCount), time.Hour, func() {
+		outageCount.Store(30)
+	})
 	require.NoError(t, err)
 	require.Equal(t, 30, report.RefusalCount)
 	require.Len(t, report.RefusalCountByEndpoint, 2)
@@ -58,7 +62,9 @@ func TestCheckFailsIfFinalReadsStayRefused(t *testing.T) {
 		t.Skip("slow")
 	}
 	var outageCount atomic.Int64
-	report, err := runCheck(t, newOutageHandler(newFakeStore(noFault), &outageCount), 0, func() { outageCount.Store(1 << 40) })
+	report, err := runCheck(t, newOutageHandler(newFakeStore(noFault), &outageCount), 0, func() {
+		outageCount.Store(1 << 40)
+	})
 	require.ErrorContains(t, err, "final reads")
 	require.Greater(t, report.FailedFinalReadCount, int64(8))
 	require.Zero(t, report.WrongAnswerCount)
@@ -89,10 +95,14 @@ func TestSilentGatewayDoesNotBlockOtherWorkers(t *testing.T) {
 		writeError(writer, http.StatusServiceUnavailable, "SlowDown")
 	})
 	client := newTestClient(t, Target{RequestTimeout: time.Hour}, newFakeStore(noFault), silentHandler)
-	traffic := client.StartTraffic(t.Context(), TrafficOptions{WorkerCount: 4, KeyCount: 1, MaxObjectSize: 1, ToleratesSilentGateways: true})
+	traffic := client.StartTraffic(t.Context(), TrafficOptions{
+		WorkerCount: 4, KeyCount: 1, MaxObjectSize: 1, ToleratesSilentGateways: true,
+	})
 	defer traffic.StopWorkers()
 	defer close(resume)
-	require.Eventually(t, func() bool { return traffic.GetReport().GetCount > isolatedReadPeriod }, time.Minute, 10*time.Millisecond)
+	require.Eventually(t, func() bool {
+		return traffic.GetReport().GetCount > isolatedReadPeriod
+	}, time.Minute, 10*time.Millisecond)
 }
 
 func TestSilentEndpointIsReportedAsTimeout(t *testing.T) {
@@ -103,10 +113,11 @@ func TestSilentEndpointIsReportedAsTimeout(t *testing.T) {
 }
 
 func checkSilentEndpoint(t *testing.T, timeout time.Duration) {
-	client := newTestClient(t, Target{RequestTimeout: timeout}, http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
-		_, _ = io.Copy(io.Discard, request.Body) // The server detects a closed connection only after the body.
-		<-request.Context().Done()
-	}))
+	client := newTestClient(t, Target{RequestTimeout: timeout},
+		http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+			_, _ = io.Copy(io.Discard, request.Body) // The server detects a closed connection only after the body.
+			<-request.Context().Done()
+		}))
 	objects, options := NewObjects("silent/", []int64{1, 1}), BatchOptions{Concurrency: 1}
 	loadReport, loadErr := client.LoadObjects(t.Context(), objects, options)
 	verifyReport, verifyErr := client.VerifyDataSet(t.Context(), objects, nil, options)
@@ -128,8 +139,14 @@ func TestRequestIntervalPacesVersionedWorkers(t *testing.T) {
 			store.ServeHTTP(writer, request)
 		}
 	}))
-	traffic := client.StartTraffic(t.Context(), TrafficOptions{WorkerCount: 1, MaxObjectSize: 1, RequestInterval: time.Hour, HasVersionedKeys: true})
+	traffic := client.StartTraffic(t.Context(), TrafficOptions{
+		WorkerCount: 1, MaxObjectSize: 1, RequestInterval: time.Hour, HasVersionedKeys: true,
+	})
 	defer traffic.StopWorkers()
-	require.Eventually(t, func() bool { return requestCount.Load() >= versionedWorkerCount }, time.Minute, 10*time.Millisecond)
-	require.Never(t, func() bool { return requestCount.Load() > versionedWorkerCount }, 5*defaultVersionedInterval, 10*time.Millisecond)
+	require.Eventually(t, func() bool {
+		return requestCount.Load() >= versionedWorkerCount
+	}, time.Minute, 10*time.Millisecond)
+	require.Never(t, func() bool {
+		return requestCount.Load() > versionedWorkerCount
+	}, 5*defaultVersionedInterval, 10*time.Millisecond)
 }

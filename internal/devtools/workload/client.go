@@ -103,8 +103,10 @@ func NewClient(target Target) (*Client, error) {
 	buckets := newBucketSet(target.Bucket, target.BucketCount)
 	for _, endpoint := range target.Endpoints {
 		location, err := url.Parse(endpoint)
-		if err != nil || (location.Scheme != "http" && location.Scheme != "https") || strings.Trim(location.Path, "/") != "" {
-			return nil, fmt.Errorf("invalid endpoint %q: expected a URL without a path, such as http://127.0.0.1:9000", endpoint)
+		if err != nil || (location.Scheme != "http" && location.Scheme != "https") ||
+			strings.Trim(location.Path, "/") != "" {
+			return nil, fmt.Errorf("invalid endpoint %q: expected a URL without a path, such as http://127.0.0.1:9000",
+				endpoint)
 		}
 		core, err := minio.NewCore(location.Host, &minio.Options{
 			Creds:        credentials.NewStaticV4(target.AccessKey, target.SecretKey, ""),
@@ -141,7 +143,9 @@ func (client *Client) CreateBucket(ctx context.Context) error {
 
 // startTimeout returns a context that ends after the request timeout, and a function that restarts that timeout.
 // finish replaces the context.Canceled that the client library returns for some requests that have timed out.
-func (gateway gateway) startTimeout(ctx context.Context) (timeoutContext context.Context, restartTimeout func(), finish func(requestErr *error)) {
+func (gateway gateway) startTimeout(
+	ctx context.Context,
+) (timeoutContext context.Context, restartTimeout func(), finish func(requestErr *error)) {
 	ctx, cancelWithCause := context.WithCancelCause(ctx)
 	timer := time.AfterFunc(gateway.timeout, func() { cancelWithCause(context.DeadlineExceeded) })
 	return ctx, func() { timer.Reset(gateway.timeout) }, func(requestErr *error) {
@@ -161,7 +165,8 @@ func (gateway gateway) putObject(ctx context.Context, object Object) (err error)
 			versionHeader: strconv.FormatUint(object.Version, 10),
 			sizeHeader:    strconv.FormatInt(object.Size, 10),
 		},
-		DisableContentSha256: gateway.signing == SignNoPayload || (gateway.signing == SignEvenVersions && object.Version%2 == 1),
+		DisableContentSha256: gateway.signing == SignNoPayload ||
+			(gateway.signing == SignEvenVersions && object.Version%2 == 1),
 	}
 	if object.Pattern != RandomPattern {
 		options.UserMetadata[patternHeader] = string(object.Pattern)
@@ -170,12 +175,15 @@ func (gateway gateway) putObject(ctx context.Context, object Object) (err error)
 		return gateway.putMultipartObject(ctx, object, options, restartTimeout)
 	}
 	bucket := gateway.buckets.selectBucket(object.Key)
-	_, err = gateway.core.PutObject(ctx, bucket, object.Key, object.NewReader(Range{0, object.Size}), object.Size, "", "", options)
+	_, err = gateway.core.PutObject(ctx, bucket, object.Key, object.NewReader(Range{0, object.Size}), object.Size,
+		"", "", options)
 	return err
 }
 
 // putMultipartObject does not abort a failed upload, so that a fault run also covers abandoned uploads.
-func (gateway gateway) putMultipartObject(ctx context.Context, object Object, options minio.PutObjectOptions, restartTimeout func()) error {
+func (gateway gateway) putMultipartObject(
+	ctx context.Context, object Object, options minio.PutObjectOptions, restartTimeout func(),
+) error {
 	bucket := gateway.buckets.selectBucket(object.Key)
 	uploadID, err := gateway.core.NewMultipartUpload(ctx, bucket, object.Key, options)
 	if err != nil {
@@ -192,7 +200,9 @@ func (gateway gateway) putMultipartObject(ctx context.Context, object Object, op
 			offset := int64(index) * partLength
 			partRange := Range{offset, min(partLength, object.Size-offset)}
 			part, err := gateway.core.PutObjectPart(partContext, bucket, object.Key, uploadID, index+1,
-				object.NewReader(partRange), partRange.Length, minio.PutObjectPartOptions{DisableContentSha256: options.DisableContentSha256})
+				object.NewReader(partRange), partRange.Length, minio.PutObjectPartOptions{
+					DisableContentSha256: options.DisableContentSha256,
+				})
 			parts[index] = minio.CompletePart{PartNumber: index + 1, ETag: part.ETag}
 			restartTimeout()
 			return err
@@ -247,7 +257,8 @@ func (gateway gateway) getObject(ctx context.Context, key string, byteRange Rang
 	if byteRange == (Range{}) {
 		byteRange.Length = result.object.Size
 	} else if byteRange.Offset >= result.object.Size {
-		return result, WrongAnswer.Errorf("object %+v: range %+v is beyond the end but was accepted", result.object, byteRange)
+		return result, WrongAnswer.Errorf("object %+v: range %+v is beyond the end but was accepted",
+			result.object, byteRange)
 	}
 	byteRange.Length = min(byteRange.Length, result.object.Size-byteRange.Offset)
 	progress := &progressReader{reader: body, restartTimeout: restartTimeout}
@@ -283,7 +294,8 @@ func parseObjectHeader(key string, header http.Header) (Object, error) {
 	version, versionErr := strconv.ParseUint(header.Get(versionHeader), 10, 64)
 	size, sizeErr := strconv.ParseInt(header.Get(sizeHeader), 10, 64)
 	if versionErr != nil || sizeErr != nil || version == 0 {
-		return Object{}, WrongAnswer.Errorf("key %q: invalid user metadata: version %q, size %q", key, header.Get(versionHeader), header.Get(sizeHeader))
+		return Object{}, WrongAnswer.Errorf("key %q: invalid user metadata: version %q, size %q", key,
+			header.Get(versionHeader), header.Get(sizeHeader))
 	}
 	return Object{Key: key, Version: version, Size: size, Pattern: Pattern(header.Get(patternHeader))}, nil
 }

@@ -26,7 +26,8 @@ type DataSet struct {
 // ListObjects returns the objects that exist and those that are deleted.
 func (dataSet DataSet) ListObjects() (live, deleted []Object, err error) {
 	if dataSet.Count < 0 || (dataSet.Count > 0 && dataSet.TotalSize > 0) {
-		return nil, nil, errkind.Invalid.Errorf("data set with count %d and total size %d: expected one positive value", dataSet.Count, dataSet.TotalSize)
+		return nil, nil, errkind.Invalid.Errorf(
+			"data set with count %d and total size %d: expected one positive value", dataSet.Count, dataSet.TotalSize)
 	}
 	// The first pass only counts, so that an oversized data set is refused before it is allocated.
 	count := dataSet.Count
@@ -35,7 +36,8 @@ func (dataSet DataSet) ListObjects() (live, deleted []Object, err error) {
 		byteCount += dataSet.Sizes.selectSize(random)
 	}
 	if count > maxDataSetCount {
-		return nil, nil, errkind.Invalid.Errorf("data set with sizes %s has more than %d objects", dataSet.Sizes, maxDataSetCount)
+		return nil, nil, errkind.Invalid.Errorf("data set with sizes %s has more than %d objects", dataSet.Sizes,
+			maxDataSetCount)
 	}
 	sizeRandom, deletionRandom := dataSet.newRandom(0), dataSet.newRandom(1)
 	for index := range count {

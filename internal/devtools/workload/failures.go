@@ -32,7 +32,8 @@ type Refusal struct {
 
 func (refusal Refusal) String() string {
 	return fmt.Sprintf("%s %q through %s at %s failed after %s: %v", refusal.Operation, refusal.Key, refusal.Endpoint,
-		refusal.StartTime.Format("15:04:05.000"), refusal.EndTime.Sub(refusal.StartTime).Round(time.Millisecond), refusal.Err)
+		refusal.StartTime.Format("15:04:05.000"),
+		refusal.EndTime.Sub(refusal.StartTime).Round(time.Millisecond), refusal.Err)
 }
 
 // RefusalPeriod is a series of refusals by one endpoint for one reason.
@@ -96,13 +97,15 @@ func (log *failureLog) recordFailure(failure Refusal) {
 	log.failures.RefusalCountByEndpoint[failure.Endpoint]++
 	reason, periods := getRefusalReason(failure.Err), log.failures.RefusalPeriods
 	periodKey := [2]string{failure.Endpoint, reason}
-	if index, exists := log.latestPeriods[periodKey]; exists && failure.StartTime.Sub(periods[index].EndTime) <= refusalPeriodGap {
+	if index, exists := log.latestPeriods[periodKey]; exists &&
+		failure.StartTime.Sub(periods[index].EndTime) <= refusalPeriodGap {
 		periods[index].Count++
 		periods[index].EndTime = failure.EndTime
 	} else if len(periods) < maxRefusalPeriodCount {
 		log.latestPeriods[periodKey] = len(periods)
 		log.failures.RefusalPeriods = append(log.failures.RefusalPeriods, RefusalPeriod{
-			Endpoint: failure.Endpoint, Reason: reason, Count: 1, StartTime: failure.StartTime, EndTime: failure.EndTime,
+			Endpoint: failure.Endpoint, Reason: reason, Count: 1, StartTime: failure.StartTime,
+			EndTime:    failure.EndTime,
 			FirstError: fmt.Sprintf("%s %q: %v", failure.Operation, failure.Key, failure.Err),
 		})
 	}
@@ -128,7 +131,8 @@ func getRefusalReason(err error) string {
 	if response, isResponse := errors.AsType[minio.ErrorResponse](err); isResponse {
 		return fmt.Sprintf("%d %s", response.StatusCode, response.Code)
 	}
-	if networkErr, isNetworkErr := errors.AsType[net.Error](err); (isNetworkErr && networkErr.Timeout()) || errors.Is(err, os.ErrDeadlineExceeded) {
+	if networkErr, isNetworkErr := errors.AsType[net.Error](err); (isNetworkErr && networkErr.Timeout()) ||
+		errors.Is(err, os.ErrDeadlineExceeded) {
 		return "timeout"
 	}
 	for errors.Unwrap(err) != nil {

@@ -69,7 +69,9 @@ func (state keyState) applyOperation(operation operation) (keyState, bool) {
 		return state, state.value.version != 0 && state.value.size <= operation.value.size
 	case operation.value != state.value:
 		isLegal := operation.value == value{} && state.pendingDeleteCount > 0
-		return keyState{pendingDeleteCount: state.pendingDeleteCount - 1, appliedDeleteCount: state.appliedDeleteCount + 1}, isLegal
+		return keyState{
+			pendingDeleteCount: state.pendingDeleteCount - 1, appliedDeleteCount: state.appliedDeleteCount + 1,
+		}, isLegal
 	}
 	return state, true
 }
@@ -84,9 +86,11 @@ func checkHistory(key string, history []operation) error {
 		var result porcupine.CheckResult
 		switch state, result = checkSegment(state, segment); result {
 		case porcupine.Illegal:
-			return WrongAnswer.Errorf("history of key %q is not linearizable: %s", key, describeViolation(state, segment))
+			return WrongAnswer.Errorf("history of key %q is not linearizable: %s", key,
+				describeViolation(state, segment))
 		case porcupine.Unknown:
-			return fmt.Errorf("check of %d operations on key %q exceeded the timeout of %s", len(segment), key, segmentCheckTimeout)
+			return fmt.Errorf("check of %d operations on key %q exceeded the timeout of %s", len(segment), key,
+				segmentCheckTimeout)
 		}
 	}
 	return nil
@@ -99,7 +103,8 @@ func boundFailedWrites(history []operation) []operation {
 	firstReadTimes := map[value]time.Duration{}
 	var failedPuts []operation
 	for _, current := range history {
-		if readTime, isRead := firstReadTimes[current.value]; current.kind == getOperation && (!isRead || current.returnTime < readTime) {
+		if readTime, isRead := firstReadTimes[current.value]; current.kind == getOperation &&
+			(!isRead || current.returnTime < readTime) {
 			firstReadTimes[current.value] = current.returnTime
 		}
 		if current.kind == putOperation && current.isOutcomeUnknown {
@@ -156,9 +161,12 @@ func checkSegment(initialState keyState, segment []operation) (keyState, porcupi
 	}
 	result := porcupine.Illegal
 	for limit := 0; limit <= pendingDeleteCount && result == porcupine.Illegal; limit++ {
-		result = porcupine.CheckOperationsTimeout(newModel(initialState, limit), convertOperations(segment), segmentCheckTimeout)
+		result = porcupine.CheckOperationsTimeout(newModel(initialState, limit), convertOperations(segment),
+			segmentCheckTimeout)
 		if result == porcupine.Ok {
-			return keyState{value: segment[len(segment)-1].value, pendingDeleteCount: pendingDeleteCount - limit}, result
+			return keyState{
+				value: segment[len(segment)-1].value, pendingDeleteCount: pendingDeleteCount - limit,
+			}, result
 		}
 	}
 	return initialState, result
@@ -177,7 +185,9 @@ func newModel(initialState keyState, maxAppliedDeleteCount int) porcupine.Model 
 func convertOperations(segment []operation) []porcupine.Operation {
 	converted := make([]porcupine.Operation, len(segment))
 	for index, current := range segment {
-		converted[index] = porcupine.Operation{Input: current, Call: int64(current.callTime), Return: int64(current.returnTime)}
+		converted[index] = porcupine.Operation{
+			Input: current, Call: int64(current.callTime), Return: int64(current.returnTime),
+		}
 	}
 	return converted
 }
@@ -185,7 +195,8 @@ func convertOperations(segment []operation) []porcupine.Operation {
 // describeViolation lists the operations around the end of the longest linearizable prefix of segment.
 func describeViolation(initialState keyState, segment []operation) string {
 	const contextLength = 12
-	_, information := porcupine.CheckOperationsVerbose(newModel(initialState, len(segment)), convertOperations(segment), segmentCheckTimeout)
+	_, information := porcupine.CheckOperationsVerbose(newModel(initialState, len(segment)),
+		convertOperations(segment), segmentCheckTimeout)
 	prefixLength := 0
 	for _, linearization := range slices.Concat(information.PartialLinearizations()...) {
 		prefixLength = max(prefixLength, len(linearization))

@@ -22,7 +22,9 @@ func newFailedWrite(kind operationKind, version uint64, callTime time.Duration) 
 }
 
 func newInvalidRangeRead(offset int64, callTime time.Duration) operation {
-	return operation{kind: invalidRangeOperation, value: value{size: offset}, callTime: callTime, returnTime: callTime + 1}
+	return operation{
+		kind: invalidRangeOperation, value: value{size: offset}, callTime: callTime, returnTime: callTime + 1,
+	}
 }
 
 func TestCheckHistory(t *testing.T) {
@@ -31,17 +33,32 @@ func TestCheckHistory(t *testing.T) {
 		history        []operation
 		isLinearizable bool
 	}{
-		"stale read":                     {[]operation{newOperation(put, 2, 10, 11), newOperation(get, 1, 12, 13)}, false},
-		"old value during a put":         {[]operation{newOperation(put, 2, 10, 14), newOperation(get, 1, 12, 13)}, true},
-		"lost write":                     {[]operation{newOperation(get, 0, 10, 11)}, false},
-		"read after a delete":            {[]operation{newOperation(remove, 0, 10, 11), newOperation(get, 1, 12, 13)}, false},
+		"stale read": {
+			[]operation{newOperation(put, 2, 10, 11), newOperation(get, 1, 12, 13)}, false,
+		},
+		"old value during a put": {
+			[]operation{newOperation(put, 2, 10, 14), newOperation(get, 1, 12, 13)}, true,
+		},
+		"lost write": {[]operation{newOperation(get, 0, 10, 11)}, false},
+		"read after a delete": {
+			[]operation{newOperation(remove, 0, 10, 11), newOperation(get, 1, 12, 13)}, false,
+		},
 		"version that was never written": {[]operation{newOperation(get, 7, 10, 11)}, false},
-		"failed put applies late":        {[]operation{newFailedWrite(put, 2, 10), newOperation(get, 1, 20, 21), newOperation(get, 2, 30, 31)}, true},
-		"failed put is reverted":         {[]operation{newFailedWrite(put, 2, 10), newOperation(get, 2, 20, 21), newOperation(get, 1, 30, 31)}, false},
-		"failed put is read before call": {[]operation{newOperation(get, 2, 10, 11), newFailedWrite(put, 2, 20)}, false},
-		"failed delete applies late":     {[]operation{newFailedWrite(remove, 0, 10), newOperation(put, 2, 20, 21), newOperation(get, 0, 30, 31)}, true},
-		"range beyond the end":           {[]operation{newInvalidRangeRead(10, 10)}, true},
-		"valid range is rejected":        {[]operation{newInvalidRangeRead(9, 10)}, false},
+		"failed put applies late": {
+			[]operation{newFailedWrite(put, 2, 10), newOperation(get, 1, 20, 21), newOperation(get, 2, 30, 31)}, true,
+		},
+		"failed put is reverted": {
+			[]operation{newFailedWrite(put, 2, 10), newOperation(get, 2, 20, 21), newOperation(get, 1, 30, 31)}, false,
+		},
+		"failed put is read before call": {
+			[]operation{newOperation(get, 2, 10, 11), newFailedWrite(put, 2, 20)}, false,
+		},
+		"failed delete applies late": {
+			[]operation{newFailedWrite(remove, 0, 10), newOperation(put, 2, 20, 21), newOperation(get, 0, 30, 31)},
+			true,
+		},
+		"range beyond the end":    {[]operation{newInvalidRangeRead(10, 10)}, true},
+		"valid range is rejected": {[]operation{newInvalidRangeRead(9, 10)}, false},
 	} {
 		err := checkHistory("key", append(testCase.history, newOperation(put, 1, 1, 2)))
 		if testCase.isLinearizable {
@@ -82,7 +99,8 @@ func generateHistory(random *rand.Rand, operationCount, failurePeriod int) []ope
 			kind, commitTime = getOperation, commitTime+100
 		}
 		version := map[operationKind]uint64{putOperation: uint64(index + 1), getOperation: currentVersion}[kind]
-		history[index] = newOperation(kind, version, commitTime-time.Duration(random.IntN(30)), commitTime+time.Duration(random.IntN(30)))
+		history[index] = newOperation(kind, version, commitTime-time.Duration(random.IntN(30)),
+			commitTime+time.Duration(random.IntN(30)))
 		history[index].isOutcomeUnknown = kind != getOperation && random.IntN(failurePeriod) == 0
 		if !history[index].isOutcomeUnknown || random.IntN(2) == 0 {
 			currentVersion = version

@@ -71,7 +71,8 @@ type listedObject struct {
 // checkPage accepts a short page only if it is truncated, as S3 allows.
 func (query listingQuery) checkPage(page listingPage) error {
 	newWrongAnswer := func(format string, arguments ...any) error {
-		return WrongAnswer.Errorf("listing of bucket %q after %q: "+format, append([]any{query.bucket, query.startAfter}, arguments...)...)
+		return WrongAnswer.Errorf("listing of bucket %q after %q: "+format,
+			append([]any{query.bucket, query.startAfter}, arguments...)...)
 	}
 	if len(page.Contents) > query.maxKeyCount {
 		return newWrongAnswer("%d keys exceed max-keys %d", len(page.Contents), query.maxKeyCount)
@@ -82,7 +83,8 @@ func (query listingQuery) checkPage(page listingPage) error {
 				return newWrongAnswer("unexpected key %q", listed.Key)
 			}
 		} else if expected := query.remaining[index]; listed.Key != expected.Key || listed.Size != expected.Size {
-			return newWrongAnswer("key %q has size %d, expected key %q with size %d", listed.Key, listed.Size, expected.Key, expected.Size)
+			return newWrongAnswer("key %q has size %d, expected key %q with size %d", listed.Key, listed.Size,
+				expected.Key, expected.Size)
 		}
 	}
 	if len(page.Contents) < len(query.remaining) && !page.IsTruncated {
@@ -95,7 +97,9 @@ func (query listingQuery) checkPage(page listingPage) error {
 func (client *Client) verifyListing(ctx context.Context, gateway gateway, query listingQuery) (err error) {
 	ctx, _, finish := gateway.startTimeout(ctx)
 	defer finish(&err)
-	parameters := url.Values{"list-type": {"2"}, "prefix": {query.prefix}, "max-keys": {strconv.Itoa(query.maxKeyCount)}}
+	parameters := url.Values{
+		"list-type": {"2"}, "prefix": {query.prefix}, "max-keys": {strconv.Itoa(query.maxKeyCount)},
+	}
 	if query.startAfter != "" {
 		parameters.Set("start-after", query.startAfter)
 	}

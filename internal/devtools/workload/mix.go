@@ -28,12 +28,14 @@ func ParseOperationMix(text string) (OperationMix, error) {
 		}
 		kind := operationKind(strings.ToLower(name))
 		if !slices.Contains(mixedKinds, kind) || mix.hasKind(kind) {
-			return nil, errkind.Invalid.Errorf("operation %q: expected get, list, put or delete, each at most once", entry)
+			return nil, errkind.Invalid.Errorf("operation %q: expected get, list, put or delete, each at most once",
+				entry)
 		}
 		mix = append(mix, operationWeight{kind, weight})
 	}
 	if mix.hasKind(deleteOperation) && !mix.hasKind(putOperation) {
-		return nil, errkind.Invalid.Errorf("operations %q: delete requires put, because it deletes objects of the same run", text)
+		return nil, errkind.Invalid.Errorf(
+			"operations %q: delete requires put, because it deletes objects of the same run", text)
 	}
 	return mix, nil
 }

@@ -56,7 +56,8 @@ func (report Report) String() string {
 	const precision = 100 * time.Microsecond
 	return fmt.Sprintf("%d gets, %d puts, %d deletes, %d versioned, %d refused; read latency p50 %s, p99 %s, max %s",
 		report.GetCount, report.PutCount, report.DeleteCount, report.VersionedCount, report.RefusalCount,
-		report.ReadLatencyP50.Round(precision), report.ReadLatencyP99.Round(precision), report.ReadLatencyMax.Round(precision))
+		report.ReadLatencyP50.Round(precision), report.ReadLatencyP99.Round(precision),
+		report.ReadLatencyMax.Round(precision))
 }
 
 // recorder collects the outcomes of concurrent requests.
@@ -107,7 +108,8 @@ func (recorder *recorder) recordSuccess(request request, kind operationKind, key
 		recorder.report.DeleteCount++
 	default:
 		recorder.report.GetCount++
-		_ = recorder.readLatency.RecordValue(int64(min(responseTime.Sub(request.scheduledTime), time.Hour))) // The value is within the histogram's range.
+		_ = recorder.readLatency.RecordValue(int64(min(responseTime.Sub(request.scheduledTime),
+			time.Hour))) // The value is within the histogram's range.
 	}
 }
 

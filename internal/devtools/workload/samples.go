@@ -37,7 +37,8 @@ func (writer *sampleWriter) writeSample(scheduledTime time.Time, written sample,
 	writer.mutex.Lock()
 	defer writer.mutex.Unlock()
 	_, _ = fmt.Fprintf(writer.output, "%.3f,%s,%d,%.3f,%s\n",
-		float64(scheduledTime.UnixMilli())/1000, written.kind, written.byteCount, getMilliseconds(written.latency), outcome)
+		float64(scheduledTime.UnixMilli())/1000, written.kind, written.byteCount,
+		getMilliseconds(written.latency), outcome)
 	if time.Since(writer.flushTime) >= sampleFlushInterval {
 		writer.flushTime = time.Now()
 		_ = writer.output.Flush()

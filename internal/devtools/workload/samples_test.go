@@ -13,7 +13,9 @@ func TestSamplesDistinguishOutcomes(t *testing.T) {
 	var output bytes.Buffer
 	writer := newSampleWriter(&output)
 	for _, err := range []error{nil, errors.New("timeout"), WrongAnswer.Errorf("other content")} {
-		writer.writeSample(time.UnixMilli(1500), sample{kind: getOperation, byteCount: 7, latency: 2500 * time.Microsecond}, err)
+		writer.writeSample(time.UnixMilli(1500), sample{
+			kind: getOperation, byteCount: 7, latency: 2500 * time.Microsecond,
+		}, err)
 	}
 	require.NoError(t, writer.flushSamples())
 	require.Equal(t, `unix_time,operation,bytes,latency_ms,outcome

@@ -76,7 +76,8 @@ func cutWeight(text string) (name string, weight uint32, err error) {
 	}
 	parsed, err := strconv.ParseUint(weightText, 10, 32)
 	if err != nil || parsed == 0 {
-		return "", 0, fmt.Errorf("invalid weight %q: expected an integer from 1 to %d", weightText, uint32(math.MaxUint32))
+		return "", 0, fmt.Errorf("invalid weight %q: expected an integer from 1 to %d", weightText,
+			uint32(math.MaxUint32))
 	}
 	return name, uint32(parsed), nil
 }
@@ -100,7 +101,9 @@ func (mix SizeMix) selectSize(random *rand.Rand) int64 {
 
 // findClass returns the index of the first class that contains size, or -1.
 func (mix SizeMix) findClass(size int64) int {
-	return slices.IndexFunc(mix, func(class SizeClass) bool { return int64(class.Min) <= size && size <= int64(class.Max) })
+	return slices.IndexFunc(mix, func(class SizeClass) bool {
+		return int64(class.Min) <= size && size <= int64(class.Max)
+	})
 }
 
 // selectWeighted returns one of choices, each with a probability proportional to its weight.

@@ -94,9 +94,11 @@ func (accumulator *accumulator) getMeasurement(key measurementKey, duration time
 	return Measurement{
 		Operation: string(key.kind), SizeClass: key.sizeClass,
 		Count: count, MissCount: accumulator.missCount, ByteCount: accumulator.byteCount,
-		OperationsPerSecond: float64(count) / duration.Seconds(), MebibytesPerSecond: float64(accumulator.byteCount) / (1 << 20) / duration.Seconds(),
-		P50: accumulator.getPercentile(50), P99: accumulator.getPercentile(99), P999: accumulator.getPercentile(99.9),
-		Max: Milliseconds(getMilliseconds(accumulator.maxLatency)),
+		OperationsPerSecond: float64(count) / duration.Seconds(),
+		MebibytesPerSecond:  float64(accumulator.byteCount) / (1 << 20) / duration.Seconds(),
+		P50:                 accumulator.getPercentile(50), P99: accumulator.getPercentile(99),
+		P999: accumulator.getPercentile(99.9),
+		Max:  Milliseconds(getMilliseconds(accumulator.maxLatency)),
 	}
 }
 
@@ -153,11 +155,14 @@ type timeSeries struct {
 }
 
 func newTimeSeries(output io.Writer, startTime time.Time, mix OperationMix) *timeSeries {
-	series := &timeSeries{writer: csv.NewWriter(output), startTime: startTime, mix: mix, current: map[operationKind]*accumulator{}}
+	series := &timeSeries{
+		writer: csv.NewWriter(output), startTime: startTime, mix: mix, current: map[operationKind]*accumulator{},
+	}
 	for _, entry := range mix {
 		series.current[entry.kind] = newAccumulator()
 	}
-	series.writeRow("unix_time", "second", "operation", "count", "miss_count", "bytes", "p50_ms", "p99_ms", "p999_ms", "max_ms")
+	series.writeRow("unix_time", "second", "operation", "count", "miss_count", "bytes", "p50_ms", "p99_ms",
+		"p999_ms", "max_ms")
 	return series
 }
 
@@ -189,7 +194,9 @@ func (series *timeSeries) finishSecond() {
 		if row.Count+row.MissCount == 0 {
 			latencies = []any{"", "", "", ""}
 		}
-		series.writeRow(append([]any{unixTime, series.second, entry.kind, row.Count, row.MissCount, row.ByteCount}, latencies...)...)
+		series.writeRow(append([]any{
+			unixTime, series.second, entry.kind, row.Count, row.MissCount, row.ByteCount,
+		}, latencies...)...)
 		current.histogram.Reset()
 		*current = accumulator{histogram: current.histogram}
 	}

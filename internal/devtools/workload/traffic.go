@@ -48,7 +48,8 @@ type TrafficOptions struct {
 	// ToleratesSilentGateways keeps a gateway that never answers from blocking the workers of the others: each
 	// worker uses one gateway, and a request delays the others on its key for at most isolationTimeout.
 	ToleratesSilentGateways bool
-	// HasVersionedKeys adds workers that send conditional puts, deletes, reads and listings of versions to a second bucket.
+	// HasVersionedKeys adds workers that send conditional puts, deletes, reads and listings of versions to a second
+	// bucket.
 	HasVersionedKeys bool
 }
 
@@ -109,9 +110,9 @@ func (traffic *Traffic) GetReport() Report {
 	return report
 }
 
-// VerifyHistory stops the workers, reads every hot key and version once more so that a lost final write is detected, and checks
-// the history. A wrong byte or a history that is not linearizable gives a WrongAnswer error. A refusal of one of
-// the final reads is an error too; earlier refusals are only in the report. It may be called repeatedly.
+// VerifyHistory stops the workers, reads every hot key and version once more so that a lost final write is detected,
+// and checks the history. A wrong byte or a history that is not linearizable gives a WrongAnswer error. A refusal of
+// one of the final reads is an error too; earlier refusals are only in the report. It may be called repeatedly.
 func (traffic *Traffic) VerifyHistory(ctx context.Context) error {
 	traffic.StopWorkers()
 	var readErr error
@@ -140,13 +141,15 @@ func (traffic *Traffic) runWorker(requestContext, scheduleContext context.Contex
 	random := rand.New(rand.NewPCG(traffic.options.Seed, uint64(workerIndex)))
 	keyDistribution := rand.NewZipf(random, zipfExponent, 1, uint64(len(traffic.keys)-1))
 	interval := traffic.options.RequestInterval
-	scheduledTime := traffic.startTime.Add(interval * time.Duration(workerIndex) / time.Duration(traffic.options.WorkerCount))
+	scheduledTime := traffic.startTime.Add(interval * time.Duration(workerIndex) /
+		time.Duration(traffic.options.WorkerCount))
 	for clock.Sleep(scheduleContext, time.Until(scheduledTime)) == nil {
 		gateway := traffic.client.gateways[random.IntN(len(traffic.client.gateways))]
 		if traffic.options.ToleratesSilentGateways {
 			gateway = traffic.client.gateways[workerIndex%len(traffic.client.gateways)]
 		}
-		err := traffic.sendRequest(requestContext, request{gateway, scheduledTime, time.Now()}, &traffic.keys[keyDistribution.Uint64()], random)
+		err := traffic.sendRequest(requestContext, request{gateway, scheduledTime, time.Now()},
+			&traffic.keys[keyDistribution.Uint64()], random)
 		switch {
 		case interval > 0:
 			scheduledTime = scheduledTime.Add(interval)
@@ -175,11 +178,17 @@ func (traffic *Traffic) sendRequest(ctx context.Context, request request, key *h
 	defer traffic.limitIsolation(key.isolation.RUnlock)()
 	switch {
 	case percentile < 30:
-		object := Object{Key: key.name, Version: traffic.lastVersion.Add(1), Size: selectSize(random, traffic.options.MaxObjectSize)}
+		object := Object{
+			Key: key.name, Version: traffic.lastVersion.Add(1), Size: selectSize(random, traffic.options.MaxObjectSize),
+		}
 		key.lastSize.Store(object.Size)
-		return traffic.writeKey(request, putOperation, object, func() error { return request.gateway.putObject(ctx, object) })
+		return traffic.writeKey(request, putOperation, object, func() error {
+			return request.gateway.putObject(ctx, object)
+		})
 	case percentile < 38:
-		return traffic.writeKey(request, deleteOperation, Object{Key: key.name}, func() error { return request.gateway.deleteObject(ctx, key.name) })
+		return traffic.writeKey(request, deleteOperation, Object{Key: key.name}, func() error {
+			return request.gateway.deleteObject(ctx, key.name)
+		})
 	case percentile < 55:
 		return traffic.getKey(ctx, request, key.name, selectRange(random, key.lastSize.Load()))
 	default:
@@ -222,7 +231,10 @@ func (traffic *Traffic) writeKey(request request, kind operationKind, object Obj
 
 func (traffic *Traffic) putWriteOnceKey(ctx context.Context, request request, random *rand.Rand) error {
 	version := traffic.lastVersion.Add(1)
-	object := Object{Key: fmt.Sprintf("once/%s/%d", traffic.runID, version), Version: version, Size: selectSize(random, maxWriteOnceSize)}
+	object := Object{
+		Key: fmt.Sprintf("once/%s/%d", traffic.runID, version), Version: version,
+		Size: selectSize(random, maxWriteOnceSize),
+	}
 	err := request.gateway.putObject(ctx, object)
 	if err == nil {
 		traffic.recorder.recordWriteOnceObject(object)
@@ -259,7 +271,9 @@ func (traffic *Traffic) getStaticObject(ctx context.Context, request request, ob
 }
 
 // recordOutcome returns err.
-func (traffic *Traffic) recordOutcome(request request, kind operationKind, key string, responseTime time.Time, err error) error {
+func (traffic *Traffic) recordOutcome(
+	request request, kind operationKind, key string, responseTime time.Time, err error,
+) error {
 	if err == nil {
 		traffic.recorder.recordSuccess(request, kind, key, responseTime)
 		return nil

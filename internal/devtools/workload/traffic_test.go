@@ -90,7 +90,8 @@ func writeObject(writer http.ResponseWriter, request *http.Request, object *stor
 		return
 	}
 	var offset int
-	if count, _ := fmt.Sscanf(request.Header.Get("Range"), "bytes=%d", &offset); count == 1 && offset >= len(object.content) {
+	if count, _ := fmt.Sscanf(request.Header.Get("Range"), "bytes=%d", &offset); count == 1 &&
+		offset >= len(object.content) {
 		writeError(writer, http.StatusRequestedRangeNotSatisfiable, "InvalidRange")
 		return
 	}
@@ -145,7 +146,9 @@ func newTestClient(t testing.TB, target Target, handlers ...http.Handler) *Clien
 }
 
 func runTraffic(t *testing.T, fault storeFault) *Traffic {
-	traffic := newFakeClient(t, fault).StartTraffic(t.Context(), TrafficOptions{WorkerCount: 4, KeyCount: 8, MaxObjectSize: 4096})
+	traffic := newFakeClient(t, fault).StartTraffic(t.Context(), TrafficOptions{
+		WorkerCount: 4, KeyCount: 8, MaxObjectSize: 4096,
+	})
 	defer traffic.StopWorkers()
 	require.Eventually(t, func() bool { return traffic.GetReport().GetCount > 600 }, time.Minute, 10*time.Millisecond)
 	return traffic
@@ -164,7 +167,9 @@ func TestTrafficDetectsWrongAnswers(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
 	}
-	for fault, expectedMessage := range map[storeFault]string{staleRead: "not linearizable", lostWrite: "not linearizable", wrongByte: "content differs"} {
+	for fault, expectedMessage := range map[storeFault]string{
+		staleRead: "not linearizable", lostWrite: "not linearizable", wrongByte: "content differs",
+	} {
 		t.Run(string(fault), func(t *testing.T) {
 			err := runTraffic(t, fault).VerifyHistory(t.Context())
 			require.ErrorIs(t, err, WrongAnswer)
@@ -180,7 +185,8 @@ func TestFailedResponsesAreRefusals(t *testing.T) {
 	traffic := runTraffic(t, failedResponse)
 	require.NotErrorIs(t, traffic.VerifyHistory(t.Context()), WrongAnswer)
 	report := traffic.GetReport()
-	require.Equal(t, (report.GetCount+report.PutCount+report.DeleteCount+report.RefusalCount)/5, report.RefusalCount, "no request is retried")
+	require.Equal(t, (report.GetCount+report.PutCount+report.DeleteCount+report.RefusalCount)/5, report.RefusalCount,
+		"no request is retried")
 	require.ErrorContains(t, report.CheckNoRefusals(), traffic.client.gateways[0].endpoint)
 }
 

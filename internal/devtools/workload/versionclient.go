@@ -41,7 +41,9 @@ func (gateway gateway) enableVersionedBucket(ctx context.Context) error {
 func computeETag(content []byte) string { return fmt.Sprintf("%x", md5.Sum(content)) }
 
 // newVersionRequest presigns a plain HTTP request, because the client library hides the version IDs of some responses.
-func (gateway gateway) newVersionRequest(ctx context.Context, key string, operation versionOperation, content []byte) (*http.Request, error) {
+func (gateway gateway) newVersionRequest(
+	ctx context.Context, key string, operation versionOperation, content []byte,
+) (*http.Request, error) {
 	query, header := url.Values{}, http.Header{}
 	switch {
 	case operation.kind == listVersionsOperation:
@@ -54,7 +56,8 @@ func (gateway gateway) newVersionRequest(ctx context.Context, key string, operat
 		header.Set("If-None-Match", "*")
 	}
 	method := versionMethods[operation.kind]
-	location, err := gateway.core.PresignHeader(ctx, method, gateway.bucket+versionedBucketSuffix, key, time.Hour, query, header)
+	location, err := gateway.core.PresignHeader(ctx, method, gateway.bucket+versionedBucketSuffix, key, time.Hour,
+		query, header)
 	if err != nil {
 		return nil, err
 	}
@@ -66,7 +69,9 @@ func (gateway gateway) newVersionRequest(ctx context.Context, key string, operat
 }
 
 // sendVersionRequest sets the status and the returned versions of operation, unless the request fails.
-func (client *Client) sendVersionRequest(ctx context.Context, gateway gateway, key string, operation *versionOperation, content []byte) (err error) {
+func (client *Client) sendVersionRequest(
+	ctx context.Context, gateway gateway, key string, operation *versionOperation, content []byte,
+) (err error) {
 	ctx, _, finish := gateway.startTimeout(ctx)
 	defer finish(&err)
 	request, err := gateway.newVersionRequest(ctx, key, *operation, content)
@@ -101,14 +106,17 @@ func (client *Client) readResponse(request *http.Request) (*http.Response, []byt
 }
 
 func parseReturnedVersions(kind operationKind, response *http.Response, body []byte) ([]storedVersion, error) {
-	version := storedVersion{id: response.Header.Get("X-Amz-Version-Id"), etag: strings.Trim(response.Header.Get("ETag"), `"`)}
+	version := storedVersion{
+		id: response.Header.Get("X-Amz-Version-Id"), etag: strings.Trim(response.Header.Get("ETag"), `"`),
+	}
 	switch {
 	case kind == listVersionsOperation:
 		return parseVersionListing(body)
 	case kind == deleteVersionOperation || version == storedVersion{}:
 		return nil, nil
 	case kind != putOperation && response.StatusCode == http.StatusOK && computeETag(body) != version.etag:
-		return nil, WrongAnswer.Errorf("version %s has ETag %s, but its content has MD5 %s", version.id, version.etag, computeETag(body))
+		return nil, WrongAnswer.Errorf("version %s has ETag %s, but its content has MD5 %s", version.id, version.etag,
+			computeETag(body))
 	}
 	return []storedVersion{version}, nil
 }
@@ -130,7 +138,8 @@ func parseVersionListing(body []byte) (versions []storedVersion, err error) {
 			continue
 		}
 		if element.IsLatest != (len(versions) == 0) {
-			return nil, WrongAnswer.Errorf("version %s at index %d of its key has IsLatest %t", element.VersionID, len(versions), element.IsLatest)
+			return nil, WrongAnswer.Errorf("version %s at index %d of its key has IsLatest %t", element.VersionID,
+				len(versions), element.IsLatest)
 		}
 		versions = append(versions, storedVersion{element.VersionID, strings.Trim(element.ETag, `"`)})
 	}

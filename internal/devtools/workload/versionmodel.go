@@ -111,9 +111,10 @@ func (stack versionStack) isVersionResponse(index int, read versionOperation) bo
 	return read.status == status && slices.Equal(read.returned, stack[index:index+1])
 }
 
-// newVersionModel rejects a write at once if a listing in history shows it below a version that precedes it. That listing
-// would reject it too, but only after the search had tried every order of all concurrent writes before it. It only removes
-// steps, so it accepts no wrong history. It rejects no right one, because versions have distinct IDs and keep their order.
+// newVersionModel rejects a write at once if a listing in history shows it below a version that precedes it. That
+// listing would reject it too, but only after the search had tried every order of all concurrent writes before it. It
+// only removes steps, so it accepts no wrong history. It rejects no right one, because versions have distinct IDs and
+// keep their order.
 func newVersionModel(history []versionOperation) porcupine.Model {
 	type versionPair struct{ newer, older storedVersion }
 	listedPairs := map[versionPair]bool{}
@@ -139,7 +140,9 @@ func newVersionModel(history []versionOperation) porcupine.Model {
 func convertVersionHistory(history []versionOperation) []porcupine.Operation {
 	operations := make([]porcupine.Operation, len(history))
 	for index, current := range history {
-		operations[index] = porcupine.Operation{Input: current, Call: int64(current.callTime), Return: int64(current.returnTime)}
+		operations[index] = porcupine.Operation{
+			Input: current, Call: int64(current.callTime), Return: int64(current.returnTime),
+		}
 		if current.status == 0 {
 			operations[index].Return = math.MaxInt64
 		}
@@ -153,7 +156,8 @@ func findReusedVersionID(history []versionOperation) string {
 	for _, operation := range history {
 		isWrite := operation.kind == putOperation || operation.kind == deleteOperation
 		for _, version := range operation.returned {
-			if etag, isFound := etagsByID[version.id]; isFound && etag != version.etag || isWrite && isWritten[version.id] {
+			if etag, isFound := etagsByID[version.id]; isFound && etag != version.etag ||
+				isWrite && isWritten[version.id] {
 				return version.id
 			}
 			etagsByID[version.id], isWritten[version.id] = version.etag, isWritten[version.id] || isWrite
@@ -168,7 +172,8 @@ func checkVersionHistory(key string, history []versionOperation) error {
 	if id := findReusedVersionID(history); id != "" {
 		return WrongAnswer.Errorf("two versions of key %q have the ID %q", key, id)
 	}
-	switch porcupine.CheckOperationsTimeout(newVersionModel(history), convertVersionHistory(history), segmentCheckTimeout) {
+	switch porcupine.CheckOperationsTimeout(newVersionModel(history), convertVersionHistory(history),
+		segmentCheckTimeout) {
 	case porcupine.Illegal:
 		var description strings.Builder
 		for _, current := range history {
@@ -176,7 +181,8 @@ func checkVersionHistory(key string, history []versionOperation) error {
 		}
 		return WrongAnswer.Errorf("history of versioned key %q is not linearizable:%s", key, &description)
 	case porcupine.Unknown:
-		return fmt.Errorf("check of %d operations on versioned key %q exceeded the timeout of %s", len(history), key, segmentCheckTimeout)
+		return fmt.Errorf("check of %d operations on versioned key %q exceeded the timeout of %s", len(history), key,
+			segmentCheckTimeout)
 	}
 	return nil
 }

@@ -18,7 +18,9 @@ func TestCheckVersionHistory(t *testing.T) {
 	put := versionOperation{kind: putOperation, version: storedVersion{etag: second.etag}}
 	putIfAbsent, putIfFirst, putIfOther := put, put, put
 	putIfAbsent.ifAbsent, putIfFirst.ifMatch, putIfOther.ifMatch = true, first.etag, "other"
-	get, list, remove := versionOperation{kind: getOperation}, versionOperation{kind: listVersionsOperation}, versionOperation{kind: deleteOperation}
+	get := versionOperation{kind: getOperation}
+	list := versionOperation{kind: listVersionsOperation}
+	remove := versionOperation{kind: deleteOperation}
 	selectVersion := func(kind operationKind, version storedVersion) versionOperation {
 		return versionOperation{kind: kind, version: storedVersion{id: version.id}}
 	}
@@ -40,15 +42,33 @@ func TestCheckVersionHistory(t *testing.T) {
 		"marker reuses an ID":      {history{answer(remove, 204, marker), answer(remove, 204, marker)}, false},
 		"failed put reuses an ID":  {history{put, answer(get, 200, storedVersion{first.id, second.etag})}, false},
 		"read by ID is refused":    {history{answer(selectVersion(getVersionOperation, first), 404)}, false},
-		"marker hides the key":     {history{answer(remove, 204, marker), answer(get, 404, marker), answer(putIfFirst, 404)}, true},
-		"marker is ignored":        {history{answer(remove, 204, marker), answer(get, 200, first)}, false},
-		"marker is removed":        {history{answer(remove, 204, marker), answer(selectVersion(deleteVersionOperation, marker), 204), answer(get, 200, first)}, true},
-		"removed version returns":  {history{answer(selectVersion(deleteVersionOperation, first), 204), answer(list, 200, first)}, false},
-		"failed put applies late":  {history{put, answer(get, 200, first), answer(get, 200, second), answer(selectVersion(getVersionOperation, second), 200, second)}, true},
-		"failed put is reverted":   {history{put, answer(get, 200, second), answer(get, 200, first)}, false},
-		"failed put applies twice": {history{put, answer(list, 200, storedVersion{"9", second.etag}, second, first)}, false},
+		"marker hides the key": {
+			history{answer(remove, 204, marker), answer(get, 404, marker), answer(putIfFirst, 404)}, true,
+		},
+		"marker is ignored": {history{answer(remove, 204, marker), answer(get, 200, first)}, false},
+		"marker is removed": {
+			history{
+				answer(remove, 204, marker), answer(selectVersion(deleteVersionOperation, marker), 204),
+				answer(get, 200, first),
+			}, true,
+		},
+		"removed version returns": {
+			history{answer(selectVersion(deleteVersionOperation, first), 204), answer(list, 200, first)}, false,
+		},
+		"failed put applies late": {
+			history{
+				put, answer(get, 200, first), answer(get, 200, second),
+				answer(selectVersion(getVersionOperation, second), 200, second),
+			}, true,
+		},
+		"failed put is reverted": {history{put, answer(get, 200, second), answer(get, 200, first)}, false},
+		"failed put applies twice": {
+			history{put, answer(list, 200, storedVersion{"9", second.etag}, second, first)}, false,
+		},
 	} {
-		operations := slices.Concat(history{answer(versionOperation{kind: putOperation, version: storedVersion{etag: first.etag}}, 200, first)}, testCase.history)
+		operations := slices.Concat(history{
+			answer(versionOperation{kind: putOperation, version: storedVersion{etag: first.etag}}, 200, first),
+		}, testCase.history)
 		for index := range operations {
 			operations[index].callTime, operations[index].returnTime = time.Duration(2*index), time.Duration(2*index+1)
 		}

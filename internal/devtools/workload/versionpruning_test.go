@@ -13,7 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var versionHistoryCount = flag.Int("version-histories", 1000, "number of random histories on which the pruned and the unpruned model are compared")
+var versionHistoryCount = flag.Int("version-histories", 1000,
+	"number of random histories on which the pruned and the unpruned model are compared")
 
 // isLinearizableWithoutPruning tries every order. Unless allowsReusedIDs, no two versions may ever have the same ID.
 func isLinearizableWithoutPruning(history []versionOperation, allowsReusedIDs bool) bool {
@@ -26,25 +27,33 @@ func isLinearizableWithoutPruning(history []versionOperation, allowsReusedIDs bo
 			for index, version := range next {
 				previousIndex := index - (len(next) - len(stack))
 				if len(next) >= len(stack) && version.id != "" && (previousIndex < 0 || stack[previousIndex].id == "") {
-					isReused := slices.ContainsFunc(named, func(other storedVersion) bool { return other.id == version.id })
+					isReused := slices.ContainsFunc(named, func(other storedVersion) bool {
+						return other.id == version.id
+					})
 					isLegal, named = isLegal && (allowsReusedIDs || !isReused), append(slices.Clip(named), version)
 				}
 			}
 			return isLegal, state{next, named}
 		},
 		Equal: func(left, right any) bool {
-			return slices.Equal(left.(state).stack, right.(state).stack) && slices.Equal(left.(state).named, right.(state).named)
+			return slices.Equal(left.(state).stack, right.(state).stack) &&
+				slices.Equal(left.(state).named, right.(state).named)
 		},
 	}, convertVersionHistory(history))
 }
 
 // executeRandomOperation acts as a correct server. A new version gets name as its ID and ETag.
-func executeRandomOperation(random *rand.Rand, stack versionStack, name string, known storedVersion) (versionStack, versionOperation) {
-	kinds := []operationKind{putOperation, putOperation, putOperation, deleteOperation, getOperation, listVersionsOperation}
+func executeRandomOperation(
+	random *rand.Rand, stack versionStack, name string, known storedVersion,
+) (versionStack, versionOperation) {
+	kinds := []operationKind{
+		putOperation, putOperation, putOperation, deleteOperation, getOperation, listVersionsOperation,
+	}
 	if known.id != "" {
 		kinds = append(kinds, deleteVersionOperation, getVersionOperation)
 	}
-	operation, index := versionOperation{kind: kinds[random.IntN(len(kinds))], status: http.StatusOK}, slices.Index(stack, known)
+	operation := versionOperation{kind: kinds[random.IntN(len(kinds))], status: http.StatusOK}
+	index := slices.Index(stack, known)
 	switch operation.kind {
 	case putOperation:
 		condition := random.IntN(4)
@@ -93,7 +102,8 @@ func generateVersionHistory(random *rand.Rand) (history []versionOperation) {
 		}
 		next, operation := executeRandomOperation(random, stack, strconv.Itoa(index), named[random.IntN(len(named))])
 		operation.callTime, operation.returnTime = callTime, returnTime
-		if versionMethods[operation.kind] != http.MethodGet && failedWriteCount < maxFailedWriteCount && random.IntN(6) == 0 {
+		if versionMethods[operation.kind] != http.MethodGet && failedWriteCount < maxFailedWriteCount &&
+			random.IntN(6) == 0 {
 			operation.status, operation.returned, failedWriteCount = 0, nil, failedWriteCount+1
 		}
 		if operation.status != 0 || random.IntN(2) == 0 {
@@ -101,7 +111,9 @@ func generateVersionHistory(random *rand.Rand) (history []versionOperation) {
 		}
 		history = append(history, operation)
 	}
-	return append(history, versionOperation{kind: listVersionsOperation, status: http.StatusOK, returned: stack, callTime: time.Hour, returnTime: time.Hour})
+	return append(history, versionOperation{
+		kind: listVersionsOperation, status: http.StatusOK, returned: stack, callTime: time.Hour, returnTime: time.Hour,
+	})
 }
 
 // mutateVersionHistory changes the response or the time of one operation. The result can still be linearizable.

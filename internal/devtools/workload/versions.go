@@ -44,7 +44,8 @@ type versionedKeys struct {
 func (set *versionedKeys) planOperation(runID string, random *rand.Rand) (*versionedKey, versionOperation) {
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
-	if count := len(set.keys); count == 0 || set.keys[count-1].requestCount >= maxVersionedRequestCount || set.keys[count-1].failedWriteCount >= maxFailedWriteCount {
+	if count := len(set.keys); count == 0 || set.keys[count-1].requestCount >= maxVersionedRequestCount ||
+		set.keys[count-1].failedWriteCount >= maxFailedWriteCount {
 		set.keys = append(set.keys, &versionedKey{name: fmt.Sprintf("versioned/%s/%09d", runID, count)})
 	}
 	key := set.keys[len(set.keys)-1]
@@ -54,7 +55,8 @@ func (set *versionedKeys) planOperation(runID string, random *rand.Rand) (*versi
 		known = key.recent[count-1-random.IntN(min(count, versionedWorkerCount))]
 	}
 	choices := []versionOperation{
-		{kind: putOperation}, {kind: putOperation, ifAbsent: true}, {kind: putOperation, ifMatch: known.etag}, {kind: putOperation, ifMatch: known.etag},
+		{kind: putOperation}, {kind: putOperation, ifAbsent: true}, {kind: putOperation, ifMatch: known.etag},
+		{kind: putOperation, ifMatch: known.etag},
 		{kind: deleteOperation}, {kind: getOperation}, {kind: listVersionsOperation},
 	}
 	if selected := (storedVersion{id: known.id}); known.id != "" {
@@ -114,7 +116,9 @@ func (traffic *Traffic) generateContent(key *versionedKey, operation *versionOpe
 	if operation.kind != putOperation {
 		return nil
 	}
-	object := Object{Key: key.name, Version: traffic.lastVersion.Add(1), Size: minVersionSize + random.Int64N(maxVersionSize)}
+	object := Object{
+		Key: key.name, Version: traffic.lastVersion.Add(1), Size: minVersionSize + random.Int64N(maxVersionSize),
+	}
 	content, _ := io.ReadAll(object.NewReader(Range{0, object.Size})) // The reader cannot fail.
 	operation.version.etag = computeETag(content)
 	return content
@@ -140,17 +144,22 @@ func (traffic *Traffic) readAllVersions(ctx context.Context, options BatchOption
 	for index, key := range keys {
 		objects[index].Key, keysByName[key.name] = key.name, key
 	}
-	return traffic.client.runBatch(ctx, getOperation, objects, options, &traffic.recorder.log, func(gateway gateway, ctx context.Context, object Object) error {
-		key := keysByName[object.Key]
-		versions, err := traffic.runVersionOperation(ctx, gateway, key, versionOperation{kind: listVersionsOperation}, nil)
-		for index := 0; index < len(versions) && err == nil; index++ {
-			_, err = traffic.runVersionOperation(ctx, gateway, key, versionOperation{kind: getVersionOperation, version: storedVersion{id: versions[index].id}}, nil)
-		}
-		return err
-	})
+	return traffic.client.runBatch(ctx, getOperation, objects, options, &traffic.recorder.log,
+		func(gateway gateway, ctx context.Context, object Object) error {
+			key := keysByName[object.Key]
+			versions, err := traffic.runVersionOperation(ctx, gateway, key,
+				versionOperation{kind: listVersionsOperation}, nil)
+			for index := 0; index < len(versions) && err == nil; index++ {
+				_, err = traffic.runVersionOperation(ctx, gateway, key, versionOperation{
+					kind: getVersionOperation, version: storedVersion{id: versions[index].id},
+				}, nil)
+			}
+			return err
+		})
 }
 
-// checkHistories returns one error for each hot or versioned key whose history fails its check. The workers must have stopped.
+// checkHistories returns one error for each hot or versioned key whose history fails its check. The workers must have
+// stopped.
 func (traffic *Traffic) checkHistories() []error {
 	failures := traffic.recorder.checkHistories()
 	for _, key := range traffic.versioned.keys {
