@@ -16,9 +16,8 @@ type BodyID [16]byte
 // NewContentID returns a unique ID. It starts with the local time, which only keeps recent records adjacent in a
 // tablet.
 func NewContentID() ContentID {
-	return newContentID(
-		time.Now(),
-	) //nolint:forbidigo // The random bytes make the ID unique, and nothing compares its time.
+	//nolint:forbidigo // The random bytes make the ID unique, and nothing compares its time.
+	return newContentID(time.Now())
 }
 
 // newContentID returns a unique ID that sorts by createdAt, which is the order of upload listings.
