@@ -23,6 +23,7 @@ const (
 	cpuCounter        = "cpu-ms"
 	allocationCounter = "allocations"
 	allocatedCounter  = "allocated-KiB"
+	collectionCounter = "collections"
 	// messageCounter counts write system calls. Each sends one batch of messages, or appends one batch to a log.
 	messageCounter  = "messages"
 	electionCounter = "elections"
@@ -116,12 +117,15 @@ func readOwnCounters(log *leadershipLog) (counters, error) {
 	var ignored, writeCount int64
 	_, err = fmt.Sscanf(string(content), "rchar: %d\nwchar: %d\nsyscr: %d\nsyscw: %d", &ignored, &ignored,
 		&ignored, &writeCount)
-	samples := []metrics.Sample{{Name: "/gc/heap/allocs:objects"}, {Name: "/gc/heap/allocs:bytes"}}
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/allocs:objects"}, {Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/cycles/total:gc-cycles"},
+	}
 	metrics.Read(samples)
 	return counters{
 		cpuCounter:        float64(resources.Utime.Nano()+resources.Stime.Nano()) / float64(time.Millisecond),
 		allocationCounter: float64(samples[0].Value.Uint64()),
 		allocatedCounter:  float64(samples[1].Value.Uint64()) / 1024,
+		collectionCounter: float64(samples[2].Value.Uint64()),
 		messageCounter:    float64(writeCount),
 		electionCounter:   float64(log.electionCount.Load()),
 		handoverCounter:   float64(log.handoverCount.Load()),

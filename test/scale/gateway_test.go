@@ -33,6 +33,46 @@ func BenchmarkGateway(b *testing.B) {
 	runGateway(b, options, 40_000, *gatewayRate, 30*time.Second)
 }
 
+// BenchmarkConnectedGateway sends the requests of one gateway of the site through a four-core gateway, once that has its
+// spare connections to all nodes. Those connections are most of what its garbage collector has to mark.
+func BenchmarkConnectedGateway(b *testing.B) {
+	c := startCluster(b, clusterOptions{
+		rackCount: 33, storageNodesPerRack: *nodesPerRack, cohortCount: 1,
+		serverCount: 7, serverCoreCount: 2, tabletCount: 16, bucketCount: 100,
+	})
+	c.runAsAdmin("settings-s", func(ctx context.Context, client *admin.Client) error {
+		return c.updateSettings(ctx, client, func(settings *metadata.Settings) {
+			settings.VolumeSize, settings.PackDelay = settings.GetRowSize(), time.Hour
+		})
+	})
+	gateway, client := c.startGateway(4)
+	sizes := workload.SizeMix{{Min: 48 << 10, Max: 256 << 10, Weight: 60}, {Min: 256 << 10, Max: 1 << 20, Weight: 40}}
+	objects, _, err := workload.DataSet{KeyPrefix: "data/", Seed: 1, Sizes: sizes, Count: 4000}.ListObjects()
+	require.NoError(b, err)
+	_, err = client.LoadObjects(b.Context(), objects, workload.BatchOptions{Concurrency: 16})
+	require.NoError(b, err)
+	c.measurePhase("connections-s", func(ctx context.Context) error {
+		return waitUntil(ctx, func() (bool, error) {
+			descriptorCount, err := gateway.countDescriptors()
+			return descriptorCount > 2*c.rackCount*c.storageNodesPerRack, err
+		})
+	})
+	traffic := workload.BenchmarkOptions{
+		Duration: 30 * time.Second, Rate: 280, Concurrency: 1024, KeyPrefix: "data/", ListKeyCount: 10,
+		Objects: objects, Sizes: sizes, PutSizes: sizes, RangeThreshold: 1 << 20, RangeSize: 1 << 20,
+	}
+	traffic.Operations, err = workload.ParseOperationMix("get:140,list:125,put:10,delete:5")
+	require.NoError(b, err)
+	initialCount := gateway.readCounters(counterRequest{})[collectionCounter]
+	measureGateway(gateway, "get", client, traffic)
+	reportMetric(b, gateway.readCounters(counterRequest{})[collectionCounter]-initialCount, collectionCounter)
+}
+
+func (p *process) countDescriptors() (int, error) {
+	descriptors, err := os.ReadDir(fmt.Sprintf("/proc/%d/fd", p.command.Process.Pid))
+	return len(descriptors), err
+}
+
 func TestGateway(t *testing.T) {
 	options := clusterOptions{
 		rackCount: 8, storageNodesPerRack: 3, cohortCount: 1, serverCount: 7, serverCoreCount: 1, tabletCount: 2,
@@ -84,8 +124,8 @@ func measureGateway(gateway *process, name string, client *workload.Client, traf
 	tb, before := gateway.tb, gateway.readUsage()
 	var peakDescriptorCount int
 	stopSampling := clock.StartRepeating(tb.Context(), pollInterval, func(context.Context) bool {
-		descriptors, err := os.ReadDir(fmt.Sprintf("/proc/%d/fd", gateway.command.Process.Pid))
-		peakDescriptorCount = max(peakDescriptorCount, len(descriptors))
+		descriptorCount, err := gateway.countDescriptors()
+		peakDescriptorCount = max(peakDescriptorCount, descriptorCount)
 		return err == nil
 	})
 	report, err := client.RunBenchmark(tb.Context(), nil, traffic)
