@@ -32,6 +32,9 @@ func newSettingsCommand() *cobra.Command {
 	// A flag that is not passed keeps the cluster's value, so the help shows no default.
 	passedFlags.VisitAll(func(flag *pflag.Flag) {
 		flag.DefValue, flag.Hidden = "0", slices.Contains(fixedSettingNames, flag.Name)
+		if flag.Value.Type() == "bool" {
+			flag.DefValue = "false"
+		}
 	})
 	command.Flags().AddFlagSet(passedFlags)
 	var passedDomain *placement.Domain
