@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -84,7 +85,12 @@ func newConversionControlCommand(name, description, message string, control func
 	command := &cobra.Command{Use: name, Short: description}
 	cohorts := command.Flags().StringArray("cohort", nil, "`name` of a cohort to "+name+"; may be repeated (default all)")
 	return setAdminAction(command, requestTimeout, func(ctx context.Context, client *admin.Client) error {
-		return printOnSuccess(command, message, control(client, ctx, *cohorts...))
+		err := control(client, ctx, *cohorts...)
+		if errors.Is(err, waveadmin.ErrBatchesInFlight) {
+			return printOnSuccess(command,
+				fmt.Sprintf("%s No batch starts, but %v: --timeout 0 waits for them.", message, err), nil)
+		}
+		return printOnSuccess(command, message, err)
 	})
 }
 
