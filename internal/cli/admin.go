@@ -37,6 +37,14 @@ func getConfigPath(command *cobra.Command) (string, error) {
 	return "", fmt.Errorf("no configuration file: pass --config FILE or set %s", configVariable)
 }
 
+func loadServerConfig(command *cobra.Command) (config.Server, error) {
+	path, err := getConfigPath(command)
+	if err != nil {
+		return config.Server{}, err
+	}
+	return config.LoadServer(path)
+}
+
 func openAdminClient(command *cobra.Command) (*admin.Client, error) {
 	path, err := getConfigPath(command)
 	if err != nil {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"restripe/internal/config"
 	"restripe/internal/server"
 )
 
@@ -22,11 +21,7 @@ It refuses a disk that is not empty, and deletes nothing. A node with a new name
 	}
 	addConfigFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		path, err := getConfigPath(command)
-		if err != nil {
-			return err
-		}
-		serverConfig, err := config.LoadServer(path)
+		serverConfig, err := loadServerConfig(command)
 		if err != nil {
 			return err
 		}

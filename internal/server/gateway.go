@@ -60,11 +60,11 @@ func (node *process) startGateway(ctx context.Context) error {
 		},
 		IsBackendSaturated: func() bool { return node.cluster.RPC.CountRunningCalls(qos.ClassClient) >= saturatedCallCount },
 	})
-	readiness := &readinessHandler{next: gateway.Handler, getObstacle: func() string {
+	readiness := &readinessHandler{next: gateway.Handler, checkReadiness: func() error {
 		if err := vault.CheckMasterKey(); err != nil {
-			return err.Error()
+			return err
 		}
-		return node.getReadinessObstacle()
+		return node.checkReadiness()
 	}}
 	gateway.Handler = readiness
 	node.stopGateway = func() {

@@ -12,9 +12,9 @@ import (
 	"restripe/internal/rpc/health"
 )
 
-// detectIsolation returns the result of describeIsolation for this node, and waits for no call. A gateway without
+// detectIsolation returns the result of checkReachability for this node, and waits for no call. A gateway without
 // requests calls few peers, so it probes the metadata servers itself while the coordinator does not probe it.
-func (node *process) detectIsolation(clusterMap *cluster.Map) string {
+func (node *process) detectIsolation(clusterMap *cluster.Map) error {
 	table := node.cluster.RPC.Health
 	if probedAt := node.agent.probedAt.Load(); probedAt != nil && time.Since(*probedAt) > silenceTimeout {
 		ctx := qos.WithClass(context.Background(), qos.ClassControl)
@@ -24,12 +24,12 @@ func (node *process) detectIsolation(clusterMap *cluster.Map) string {
 			}
 		}
 	}
-	return describeIsolation(clusterMap, table.GetState)
+	return checkReachability(clusterMap, table.GetState)
 }
 
-// describeIsolation returns "" unless at least half of the metadata servers, or of the storage nodes, that are up in
+// checkReachability fails if at least half of the metadata servers, or of the storage nodes, that are up in
 // clusterMap do not answer. Smaller failures, such as that of a rack or of one tablet, leave the gateway useful.
-func describeIsolation(clusterMap *cluster.Map, getState func(topology.Peer) health.State) string {
+func checkReachability(clusterMap *cluster.Map, getState func(topology.Peer) health.State) error {
 	for _, role := range []config.Role{config.RoleMetadata, config.RoleStorage} {
 		var upCount, unreachableCount int
 		for _, peer := range clusterMap.Nodes {
@@ -42,8 +42,8 @@ func describeIsolation(clusterMap *cluster.Map, getState func(topology.Peer) hea
 			}
 		}
 		if unreachableCount > 0 && 2*unreachableCount >= upCount {
-			return fmt.Sprintf("cut off: %d of %d %s nodes do not answer", unreachableCount, upCount, role)
+			return fmt.Errorf("cut off: %d of %d %s nodes do not answer", unreachableCount, upCount, role)
 		}
 	}
-	return ""
+	return nil
 }

@@ -31,6 +31,11 @@ func TestIsolationRequiresHalfOfOneRole(t *testing.T) {
 				clusterMap.Nodes[node.ID], statesByID[node.ID] = node, states[symbol]
 			}
 		}
-		require.Equal(t, test.expected, describeIsolation(clusterMap, func(peer topology.Peer) health.State { return statesByID[peer.ID] }), test)
+		err := checkReachability(clusterMap, func(peer topology.Peer) health.State { return statesByID[peer.ID] })
+		if test.expected == "" {
+			require.NoError(t, err, test)
+		} else {
+			require.EqualError(t, err, test.expected, test)
+		}
 	}
 }

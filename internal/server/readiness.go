@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net/http"
 	"sync/atomic"
@@ -24,10 +25,10 @@ const (
 // readinessHandler answers the health checks of load balancers, and passes all other requests on.
 type readinessHandler struct {
 	next http.Handler
-	// getObstacle returns why the gateway should get no requests, or "".
-	getObstacle func() string
-	polledAt    atomic.Pointer[time.Time]
-	isStopping  atomic.Bool
+	// checkReadiness fails if the gateway should get no requests.
+	checkReadiness func() error
+	polledAt       atomic.Pointer[time.Time]
+	isStopping     atomic.Bool
 }
 
 func (handler *readinessHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
@@ -47,8 +48,8 @@ func (handler *readinessHandler) ServeHTTP(writer http.ResponseWriter, request *
 	handler.polledAt.Store(new(time.Now()))
 	if handler.isStopping.Load() {
 		http.Error(writer, "stopping", http.StatusServiceUnavailable)
-	} else if obstacle := handler.getObstacle(); obstacle != "" {
-		http.Error(writer, obstacle, http.StatusServiceUnavailable)
+	} else if err := handler.checkReadiness(); err != nil {
+		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 	} else {
 		_, _ = writer.Write([]byte("ready\n"))
 	}
@@ -68,17 +69,17 @@ func (handler *readinessHandler) stopGateway(ctx context.Context, gateway *http.
 	}
 }
 
-// getReadinessObstacle needs no call, so an outage of the root does not take every gateway out of the load balancers.
-func (node *process) getReadinessObstacle() string {
+// checkReadiness needs no call, so an outage of the root does not take every gateway out of the load balancers.
+func (node *process) checkReadiness() error {
 	clusterMap := node.cluster.GetMap()
 	self, exists := clusterMap.Nodes[node.agent.info.ID]
 	switch {
 	case !exists || self.Incarnation != node.agent.info.Incarnation:
-		return "starting"
+		return errors.New("starting")
 	case self.IsInMaintenance():
-		return "in maintenance"
+		return errors.New("in maintenance")
 	case self.Intent.IsRemoved:
-		return "removed"
+		return errors.New("removed")
 	default:
 		return node.detectIsolation(clusterMap)
 	}

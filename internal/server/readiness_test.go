@@ -1,6 +1,7 @@
 package server
 
 import (
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -36,8 +37,8 @@ func TestStopFinishesRequestsInFlight(t *testing.T) {
 }
 
 func TestReadinessPathLeavesSignedRequestsToS3(t *testing.T) {
-	obstacle := ""
-	handler := &readinessHandler{next: http.NotFoundHandler(), getObstacle: func() string { return obstacle }}
+	var readinessErr error
+	handler := &readinessHandler{next: http.NotFoundHandler(), checkReadiness: func() error { return readinessErr }}
 	getStatus := func(target string, authorization ...string) int {
 		recorder, request := httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, target, nil)
 		request.Header.Set("Authorization", strings.Join(authorization, ""))
@@ -47,9 +48,9 @@ func TestReadinessPathLeavesSignedRequestsToS3(t *testing.T) {
 	require.Equal(t, http.StatusNotFound, getStatus(readinessPath, "AWS4-HMAC-SHA256"))
 	require.Equal(t, http.StatusNotFound, getStatus(readinessPath+"?X-Amz-Signature=0"))
 	require.Equal(t, http.StatusOK, getStatus(readinessPath))
-	obstacle = "starting"
+	readinessErr = errors.New("starting")
 	require.Equal(t, http.StatusServiceUnavailable, getStatus(readinessPath))
-	obstacle = ""
+	readinessErr = nil
 	handler.isStopping.Store(true)
 	require.Equal(t, http.StatusServiceUnavailable, getStatus(readinessPath))
 }

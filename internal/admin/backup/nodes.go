@@ -87,7 +87,7 @@ func inspectSeeds(ctx context.Context, client *rpc.Client, addresses []string) (
 			}
 			delay = max(delay, membership.AnnouncementPeriod-min(elapsed, seed.Uptime))
 		}
-		if err := seeds.requireNoObstacles(); err != nil || delay <= 0 {
+		if err := seeds.requireUnusedServers(); err != nil || delay <= 0 {
 			return seeds, err
 		}
 		if err := clock.Sleep(ctx, delay); err != nil {
@@ -111,7 +111,7 @@ func findNodes(ctx context.Context, client *rpc.Client, seeds nodeSet, backupNod
 			addresses = append(addresses, peer.Address)
 		}
 		if addresses = slices.DeleteFunc(addresses, func(address string) bool { return isInspected[address] }); len(addresses) == 0 {
-			return nodes, cmp.Or(ctx.Err(), nodes.requireNoObstacles())
+			return nodes, cmp.Or(ctx.Err(), nodes.requireUnusedServers())
 		}
 		if err := inspectNodes(ctx, client, addresses, nodes); errors.Is(err, membership.ErrDuplicateNode) {
 			return nil, err
@@ -200,11 +200,11 @@ func (nodes nodeSet) listInfos() (infos []cluster.NodeInfo) {
 	return infos
 }
 
-func (nodes nodeSet) requireNoObstacles() error {
+func (nodes nodeSet) requireUnusedServers() error {
 	for _, info := range nodes.listInfos() {
-		if obstacle := nodes[info.ID].Obstacle; obstacle != "" {
-			return errkind.Conflict.Errorf("a restore needs empty metadata servers, and node %s is not one: %s, "+
-				"unless another restore is running or has just succeeded", info.Name, obstacle)
+		if err := nodes[info.ID].Refusal.DecodeError(); err != nil {
+			return errkind.Conflict.Errorf("a restore needs empty metadata servers, and node %s is not one: %v, "+
+				"unless another restore is running or has just succeeded", info.Name, err)
 		}
 	}
 	return nil

@@ -42,7 +42,8 @@ func TestRefusedRestoreWarnsOfAnotherRestore(t *testing.T) {
 	seed := rpctest.StartEndpoint(t, rpctest.NewCredentials(t), topology.Peer{ID: 1})
 	membership.InspectNode.Handle(seed.Server, func(context.Context, metadata.Empty) (membership.RestoreState, error) {
 		info := cluster.NodeInfo{ID: 1, Roles: []config.Role{config.RoleMetadata}}
-		return membership.RestoreState{Info: info, Epoch: 1, Obstacle: "it has 2 tablet replicas: stop it, and move metadata away"}, nil
+		refusal := errkind.Conflict.Errorf("it has 2 tablet replicas: stop it, and move metadata away")
+		return membership.RestoreState{Info: info, Epoch: 1, Refusal: errkind.EncodeError(refusal)}, nil
 	})
 	_, err := inspectSeeds(qos.WithClass(t.Context(), qos.ClassControl), seed.Client, []string{seed.Peer.Address})
 	require.ErrorIs(t, err, errkind.Conflict)

@@ -1,6 +1,7 @@
 package nodeadmin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -138,7 +139,7 @@ func (report *StopReport) addNodes(stopped *cluster.Map, nodes []cluster.Node) {
 
 // addTablet checks every step of a change of members, because the change can advance between the check and the stop.
 func (report *StopReport) addTablet(clusterMap, stopped *cluster.Map, membership replicaset.Membership, ids []topology.NodeID) {
-	reason := ""
+	var refusal error
 	for _, voters := range membership.ListVoterSets(clusterMap) {
 		remainingCount, selectedCount := 0, 0
 		for _, member := range voters {
@@ -154,14 +155,15 @@ func (report *StopReport) addTablet(clusterMap, stopped *cluster.Map, membership
 		}
 		tolerance := remainingCount - (len(voters)/2 + 1)
 		report.MinFaultTolerance = min(report.MinFaultTolerance, tolerance)
-		if reason == "" && tolerance < reporting.GetRequiredTolerance(remainingCount+selectedCount < len(voters)) {
-			reason = fmt.Sprintf("tablet %d %s, with %d of %d voters", membership.Tablet, reporting.DescribeTolerance(tolerance), remainingCount, len(voters))
-		} else if err := checkSpaceAfterStop(stopped, voters, membership.MembersLowOnSpace); reason == "" && err != nil {
-			reason = fmt.Sprintf("tablet %d would refuse writes: %v", membership.Tablet, err)
+		if tolerance < reporting.GetRequiredTolerance(remainingCount+selectedCount < len(voters)) {
+			refusal = cmp.Or(refusal, fmt.Errorf("tablet %d %s, with %d of %d voters",
+				membership.Tablet, reporting.DescribeTolerance(tolerance), remainingCount, len(voters)))
+		} else if err := checkSpaceAfterStop(stopped, voters, membership.MembersLowOnSpace); err != nil {
+			refusal = cmp.Or(refusal, fmt.Errorf("tablet %d would refuse writes: %w", membership.Tablet, err))
 		}
 	}
-	if reason != "" {
-		report.Reasons = append(report.Reasons, reason)
+	if refusal != nil {
+		report.Reasons = append(report.Reasons, refusal.Error())
 	}
 	isSuccessor := func(member tablet.Member) bool {
 		return member.IsVoter && member.IsCurrent && stopped.Nodes[member.Peer.ID].IsInService()

@@ -156,7 +156,7 @@ type RestoreState struct {
 	RootMembership tablet.Membership
 	// Epoch is the latest one that a restore has begun on the node.
 	Epoch volumemeta.RestoreEpoch
-	// Obstacle says why BeginRestore would fail, or is empty.
-	Obstacle       string
+	// Refusal is the error with which BeginRestore would fail, or nil.
+	Refusal        *errkind.Encoded
 	AnnouncedNodes []topology.Peer
 }
