@@ -9,7 +9,7 @@ import (
 	"restripe/internal/erasure"
 )
 
-// CohortSize compares the nodes of a cohort that are neither gone nor draining with what one volume needs.
+// CohortSize compares the nodes of a cohort that are neither lost, replaced nor draining with what one volume needs.
 type CohortSize struct {
 	Name  string
 	Nodes []Node

@@ -37,7 +37,7 @@ func (current *Config) GetWriteNodeCount(policy erasure.Profile) (nodeCount int)
 	return nodeCount
 }
 
-// HasCapacityForRow requires room for the node's share of a full row of profile in a parity slot, with checksum pages. A node
+// HasCapacityForRow requires space for the node's share of a full row of profile in a parity slot, with checksum pages. A node
 // refuses a row while it still has a few bytes, and each refusal would otherwise open a volume around it.
 func (current *Config) HasCapacityForRow(node Node, profile erasure.Profile, use shard.SpaceUse) bool {
 	stripeCount := current.Settings.Code.DataSlots / profile.DataCount

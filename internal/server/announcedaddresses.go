@@ -13,7 +13,7 @@ import (
 
 // While the root has no leader, no node can register a new address. The seeds then stand in for the map.
 const (
-	// announceAddressMethod is coordinator.AnnounceNode for a new node or one without shards. It
+	// announceAddressMethod is membership.AnnounceNode for a new node or one without shards. It
 	// concerns neither init nor a restore.
 	announceAddressMethod rpc.Method[topology.Peer, metadata.Empty] = "node.AnnounceAddress"
 	// listMovedPeersMethod returns those of the given nodes that have announced another address, with that address.

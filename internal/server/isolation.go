@@ -16,7 +16,7 @@ import (
 // requests calls few peers, so it probes the metadata servers itself while the coordinator does not probe it.
 func (node *process) detectIsolation(clusterMap *cluster.Map) error {
 	table := node.cluster.RPC.Health
-	if probedAt := node.agent.probedAt.Load(); probedAt != nil && time.Since(*probedAt) > silenceTimeout {
+	if probedAt := node.agent.probedAt.Load(); probedAt != nil && time.Since(*probedAt) > unprobedTimeout {
 		ctx := qos.WithClass(context.Background(), qos.ClassControl)
 		for _, server := range clusterMap.ListMetadataNodes() {
 			if server.State == cluster.NodeUp {

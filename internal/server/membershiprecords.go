@@ -186,15 +186,15 @@ func (poll *witnessPoll) askWitnesses(ctx context.Context, client *rpc.Client) (
 			addRecord(record)
 		}
 	}
-	silent := slices.DeleteFunc(slices.Clone(poll.witnesses), func(peer topology.Peer) bool { return hasAnswered[peer.ID] })
-	if 2*len(silent) < len(poll.witnesses) && len(hasAnswered) >= minAnswerCount {
+	unresponsive := slices.DeleteFunc(slices.Clone(poll.witnesses), func(peer topology.Peer) bool { return hasAnswered[peer.ID] })
+	if 2*len(unresponsive) < len(poll.witnesses) && len(hasAnswered) >= minAnswerCount {
 		return newest, nil
 	}
-	if len(silent) == 0 {
+	if len(unresponsive) == 0 {
 		return newest, fmt.Errorf("only %d of %d nodes answer: start more nodes", len(hasAnswered), minAnswerCount)
 	}
 	poll.movedWitnesses = findMovedPeers(ctx, client, poll.seeds, poll.witnesses)
 	return newest, fmt.Errorf(
 		"only %d of %d witnesses answer: start the other nodes, or run `restripe node declare-lost %s --risk-losing-writes`",
-		len(poll.witnesses)-len(silent), len(poll.witnesses), silent[0].Address)
+		len(poll.witnesses)-len(unresponsive), len(poll.witnesses), unresponsive[0].Address)
 }

@@ -45,20 +45,20 @@ func TestWitnessPoll(t *testing.T) {
 		return records{{InitializationID: id, RestoreEpoch: epoch, Membership: tablet.Membership{Index: index}}}
 	}
 	unaware := func(count int) records { return slices.Repeat(newRecord(1, 1, 0), count) }
-	silent := func(count int) records { return make(records, count) }
+	unresponsive := func(count int) records { return make(records, count) }
 	for name, test := range map[string]struct {
 		witnesses      records
 		announcedCount int
 		expectedIndex  uint64
 		expectedError  string
 	}{
-		"a majority":           {witnesses: append(unaware(6), silent(5)...)},
-		"half":                 {witnesses: append(unaware(5), silent(5)...), expectedError: "only 5 of 10 witnesses"},
-		"a majority of three":  {witnesses: append(unaware(3), silent(2)...), expectedError: "only 3 of 5 witnesses"},
+		"a majority":           {witnesses: append(unaware(6), unresponsive(5)...)},
+		"half":                 {witnesses: append(unaware(5), unresponsive(5)...), expectedError: "only 5 of 10 witnesses"},
+		"a majority of three":  {witnesses: append(unaware(3), unresponsive(2)...), expectedError: "only 3 of 5 witnesses"},
 		"all three nodes":      {witnesses: unaware(3), expectedError: "only 3 of 4 nodes"},
 		"three and a new node": {witnesses: unaware(3), announcedCount: 1},
 		"new nodes and a minority": {
-			witnesses: append(unaware(1), silent(2)...), announcedCount: 4, expectedError: "only 1 of 3",
+			witnesses: append(unaware(1), unresponsive(2)...), announcedCount: 4, expectedError: "only 1 of 3",
 		},
 		"the slowest has a record": {witnesses: append(unaware(6), newRecord(1, 1, 10)...), expectedIndex: 10},
 		"record of a second root":  {witnesses: append(unaware(3), newRecord(1, 1, appliedIndex)...)},

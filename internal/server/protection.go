@@ -62,7 +62,7 @@ func (file *protectionFile) getShardAccessKey(caller *rpc.Caller) storage.Access
 	return file.getRecord().ShardAccessKey
 }
 
-// storeRecord serves coordinator.StoreProtection. It ignores the older record of a former leader.
+// storeRecord serves protection.StoreRecord. It ignores the older record of a former leader.
 func (file *protectionFile) storeRecord(_ context.Context, record cluster.ProtectionRecord) (metadata.Empty, error) {
 	// A revocation must not wait for the disk.
 	file.credentials.RevokeSerials(record.RevokedSerials.ListSerials())

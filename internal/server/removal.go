@@ -35,7 +35,7 @@ func (store memberKeyStore) GetKey(ctx context.Context, accessKey string) (acces
 	return key, nil
 }
 
-// mapSource is the part of a cluster.Client that provides the map.
+// mapSource is the part of a mapclient.Client that provides the map.
 type mapSource interface {
 	GetMap() *cluster.Map
 	SyncMap(context.Context) (*cluster.Map, error)

@@ -300,7 +300,7 @@ func TestRestoreIgnoresNodeThatWasRemovedBeforeTheBackup(t *testing.T) {
 	_, err := c.admin.ReissueCredentials(c.ctx, "", removed.settings.CredentialsFile)
 	require.NoError(t, err)
 	removed.startServer()
-	// The server exits with coordinator.ErrNodeRemoved if it registers before the stop.
+	// The server exits with membership.ErrNodeRemoved if it registers before the stop.
 	defer func() { _ = removed.stopServer() }()
 	c.waitUntilAnnounced(removed)
 	report, err := c.admin.RestoreMetadata(c.ctx, directory, backup.RestoreRisks{})

@@ -97,13 +97,13 @@ const maxProbeCount = 4
 
 // ListUnresponsiveNodes returns the nodes that are up in the map, and answer none of up to maxProbeCount probes.
 func (client *Conn) ListUnresponsiveNodes(ctx context.Context) ([]topology.NodeID, error) {
-	silent, err := CallRoot(ctx, client, liveness.CheckNodes, 0)
-	for probeCount := 1; probeCount < maxProbeCount && err == nil && len(silent) > 0; probeCount++ {
+	unresponsive, err := CallRoot(ctx, client, liveness.CheckNodes, 0)
+	for probeCount := 1; probeCount < maxProbeCount && err == nil && len(unresponsive) > 0; probeCount++ {
 		var latest []topology.NodeID
 		latest, err = CallRoot(ctx, client, liveness.CheckNodes, 0)
-		silent = slices.DeleteFunc(silent, func(id topology.NodeID) bool { return !slices.Contains(latest, id) })
+		unresponsive = slices.DeleteFunc(unresponsive, func(id topology.NodeID) bool { return !slices.Contains(latest, id) })
 	}
-	return silent, err
+	return unresponsive, err
 }
 
 // watchRelease fails once the seeds have shown that this binary cannot administer their cluster.

@@ -29,17 +29,17 @@ func TestRestoreIsRefusedWhileTheFormerClusterCouldServe(t *testing.T) {
 		return membership
 	}
 	tests := map[string]struct {
-		silent, onNewDisks, laterRoot ids
-		missingStorageCount           int
-		isRefused                     bool
+		unresponsive, onNewDisks, laterRoot ids
+		missingStorageCount                 int
+		isRefused                           bool
 	}{
 		"all nodes answer":             {missingStorageCount: 4},
 		"all nodes have new disks":     {onNewDisks: ids{1, 2, 3, 4, 5, 6, 7, 8, gatewayID}, missingStorageCount: 4},
-		"no quorum":                    {silent: ids{1, 2, 3, 4, gatewayID}, missingStorageCount: 4},
-		"quorum without a gateway":     {silent: ids{1, 2, 3, 4, 5}, missingStorageCount: 3},
-		"quorum and gateway":           {silent: ids{1, 2, 3, 4, 5, gatewayID}, isRefused: true},
-		"quorum and 4 storage nodes":   {silent: ids{1, 2, 3, 4, 5}, missingStorageCount: 4, isRefused: true},
-		"quorum that the backup lacks": {silent: ids{gatewayID}, laterRoot: ids{1, 11, 12}, isRefused: true},
+		"no quorum":                    {unresponsive: ids{1, 2, 3, 4, gatewayID}, missingStorageCount: 4},
+		"quorum without a gateway":     {unresponsive: ids{1, 2, 3, 4, 5}, missingStorageCount: 3},
+		"quorum and gateway":           {unresponsive: ids{1, 2, 3, 4, 5, gatewayID}, isRefused: true},
+		"quorum and 4 storage nodes":   {unresponsive: ids{1, 2, 3, 4, 5}, missingStorageCount: 4, isRefused: true},
+		"quorum that the backup lacks": {unresponsive: ids{gatewayID}, laterRoot: ids{1, 11, 12}, isRefused: true},
 	}
 	for name, test := range tests {
 		t.Run(name, func(t *testing.T) {
@@ -54,7 +54,7 @@ func TestRestoreIsRefusedWhileTheFormerClusterCouldServe(t *testing.T) {
 				if slices.Contains(test.onNewDisks, id) {
 					info.ID += 100
 				}
-				if !slices.Contains(test.silent, id) {
+				if !slices.Contains(test.unresponsive, id) {
 					reached[info.ID] = membership.RestoreState{Info: info, RootMembership: newMembership(test.laterRoot)}
 				}
 			}

@@ -37,7 +37,7 @@ func strengthenProfile(profile erasure.Profile, role erasure.Role) erasure.Profi
 
 // inferShards lists files in volume, whose profile is set. Each slot goes to the node of its file that holds the most of rows, unless
 // that node has another slot of the stripe. All other files become retiring shards, which serve reads and repair. A role without a file gets a new number, so that the
-// audit finds what it lacks. A slot without any goes to placeholder, a node that is gone, so that repair places it.
+// audit finds what it lacks. A slot without any goes to placeholder, a node that is lost or replaced, so that repair places it.
 func inferShards(volume *volumemeta.Volume, files []shardFile, rows []*foundRow, placeholder topology.NodeID) {
 	roles := volume.Code.ListRoles(volume.Profile)
 	heldRowCounts := map[shardFile]int{}

@@ -64,7 +64,7 @@ func inspectNodes(ctx context.Context, client *rpc.Client, addresses []string, n
 	return cmp.Or(duplicateErr, err)
 }
 
-// addNode fails with coordinator.ErrDuplicateNode if the set has the node's ID at another address, since either disk may be the older one.
+// addNode fails with membership.ErrDuplicateNode if the set has the node's ID at another address, since either disk may be the older one.
 func (nodes nodeSet) addNode(state membership.RestoreState) error {
 	if other, exists := nodes[state.Info.ID]; exists && other.Info.Address != state.Info.Address {
 		return membership.ErrDuplicateNode.Errorf("the servers at %s and %s have the same node ID: stop the one with the older directory", other.Info.Address, state.Info.Address)
@@ -210,7 +210,7 @@ func (nodes nodeSet) requireUnusedServers() error {
 	return nil
 }
 
-// requireDistinctNames fails if two nodes have one name, because coordinator.FinishRestore could register only one of them.
+// requireDistinctNames fails if two nodes have one name, because membership.FinishRestore could register only one of them.
 func (nodes nodeSet) requireDistinctNames() error {
 	infos := nodes.listInfos()
 	for index := 1; index < len(infos); index++ {

@@ -23,9 +23,9 @@ func TestFailedRestoreDoesNotAdviseEmptyingTheServersOfAnother(t *testing.T) {
 		return membership.RestoreState{Epoch: 2}, nil
 	})
 	for _, testCase := range []struct {
-		epoch          volumemeta.RestoreEpoch
-		kind           errkind.Kind
-		expectedRemedy string
+		epoch                volumemeta.RestoreEpoch
+		kind                 errkind.Kind
+		expectedRecoveryStep string
 	}{
 		{1, errkind.Unavailable, "leave the metadata servers as they are"},
 		{2, membership.ErrEpochBegun, "only if none is running or has succeeded"},
@@ -33,8 +33,8 @@ func TestFailedRestoreDoesNotAdviseEmptyingTheServersOfAnother(t *testing.T) {
 		{2, errkind.Unavailable, "empty the metadata servers again before the next attempt"},
 	} {
 		r := &restorer{rpc: seed.Client, epoch: testCase.epoch}
-		remedy := r.describeRemedy(qos.WithClass(t.Context(), qos.ClassControl), []string{seed.Peer.Address}, testCase.kind.Errorf("injected error"))
-		require.Contains(t, remedy, testCase.expectedRemedy)
+		remedy := r.describeRecoveryStep(qos.WithClass(t.Context(), qos.ClassControl), []string{seed.Peer.Address}, testCase.kind.Errorf("injected error"))
+		require.Contains(t, remedy, testCase.expectedRecoveryStep)
 	}
 }
 

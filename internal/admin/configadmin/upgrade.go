@@ -63,7 +63,7 @@ type RefusedNode struct {
 // NewUpgradeStatus groups the nodes of clusterMap by their release.
 func NewUpgradeStatus(clusterMap *cluster.Map, refusals []protection.Refusal) *UpgradeStatus {
 	levels := clusterMap.GetLevels()
-	availableLevel, laggards := reconfig.PlanFinalization(clusterMap)
+	availableLevel, outdatedNodes := reconfig.PlanFinalization(clusterMap)
 	status := &UpgradeStatus{
 		State: UpgradeFinalized, ActiveLevel: levels.Active, RequiredLevel: levels.Required,
 		AvailableLevel: availableLevel, RefusedNodes: []RefusedNode{},
@@ -73,7 +73,7 @@ func NewUpgradeStatus(clusterMap *cluster.Map, refusals []protection.Refusal) *U
 		status.State = UpgradeFinalizing
 	case availableLevel > levels.Active:
 		status.State = UpgradeReady
-	case len(laggards) > 0:
+	case len(outdatedNodes) > 0:
 		status.State = UpgradeMixed
 	}
 	namesByRelease := map[release.Info][]string{}

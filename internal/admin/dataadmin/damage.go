@@ -71,12 +71,12 @@ func (client *Client) ListDamagedObjects(ctx context.Context, request DamageRequ
 	if err != nil {
 		return nil, err
 	}
-	clusterMap, silent, err := client.probeAndSyncMap(ctx)
+	clusterMap, unresponsive, err := client.probeAndSyncMap(ctx)
 	if err != nil {
 		return nil, err
 	}
 	filter := reporting.DamageFilter{
-		MapVersion: clusterMap.Version, SilentNodes: silent, MinCondition: request.MinCondition,
+		MapVersion: clusterMap.Version, SilentNodes: unresponsive, MinCondition: request.MinCondition,
 	}
 	listing := &damageListing{client: client, filter: filter, limit: request.Limit}
 	if listing.tablets, err = reporting.ListDamagedTablets(ctx, client.Cluster, clusterMap, filter); err != nil {

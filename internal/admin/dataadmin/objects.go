@@ -104,15 +104,15 @@ func (client *Client) LocateObject(ctx context.Context, bucketName, key string, 
 	return location, err
 }
 
-// probeAndSyncMap returns a map that reflects a probe of every node, and has the silent ones as down.
-func (client *Client) probeAndSyncMap(ctx context.Context) (clusterMap *cluster.Map, silent []topology.NodeID, err error) {
-	if silent, err = client.ListUnresponsiveNodes(ctx); err != nil {
+// probeAndSyncMap returns a map that reflects a probe of every node, and has the unresponsive ones as down.
+func (client *Client) probeAndSyncMap(ctx context.Context) (clusterMap *cluster.Map, unresponsive []topology.NodeID, err error) {
+	if unresponsive, err = client.ListUnresponsiveNodes(ctx); err != nil {
 		return nil, nil, err
 	}
 	if clusterMap, err = client.Cluster.SyncMap(ctx); err != nil {
 		return nil, nil, err
 	}
-	return clusterMap.PreviewUnresponsiveNodes(silent), silent, nil
+	return clusterMap.PreviewUnresponsiveNodes(unresponsive), unresponsive, nil
 }
 
 func locateRow(clusterMap *cluster.Map, volume *volumemeta.Volume, piece metadata.Piece, health redundancy.Health) RowLocation {

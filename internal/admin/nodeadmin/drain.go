@@ -55,11 +55,11 @@ func (client *Client) PlanDrain(ctx context.Context, selector cluster.NodeSelect
 }
 
 func (client *Client) planDrain(ctx context.Context, selected selection, allowsOtherCohorts bool) (*DrainPlan, error) {
-	selected, silent, err := client.probeSelection(ctx, selected)
+	selected, unresponsive, err := client.probeSelection(ctx, selected)
 	if err != nil {
 		return nil, err
 	}
-	selected.Map = selected.PreviewNodes(silent, markStopped)
+	selected.Map = selected.PreviewNodes(unresponsive, markStopped)
 	usage, err := reporting.CollectNodeUsage(ctx, client.Cluster, selected.Map)
 	if err != nil {
 		return nil, err
@@ -67,11 +67,11 @@ func (client *Client) planDrain(ctx context.Context, selected selection, allowsO
 	draining := selected.PreviewNodes(selected.listIDs(), cluster.NewDrainChange(allowsOtherCohorts))
 	drainingIDs := cluster.ListNodeIDs(draining.ListNodes(func(node cluster.Node) bool { return node.Intent.IsDraining }))
 	reasons := slices.Concat(
-		listWriteObstacles(draining), listPlacementObstacles(selected.Map, selected.listIDs(), cluster.NewDrainChange(allowsOtherCohorts)),
-		listToleranceObstacles(selected.Map, draining),
-		listGatewayObstacles(draining.PreviewNodes(drainingIDs, markStopped), selected.nodes), listSpaceObstacles(draining, usage), listReplicaObstacles(draining),
+		listWriteRefusals(draining), listPlacementRefusals(selected.Map, selected.listIDs(), cluster.NewDrainChange(allowsOtherCohorts)),
+		listToleranceRefusals(selected.Map, draining),
+		listGatewayRefusals(draining.PreviewNodes(drainingIDs, markStopped), selected.nodes), listSpaceRefusals(draining, usage), listReplicaRefusals(draining),
 	)
-	if cohortReasons := listCohortObstacles(selected, usage, allowsOtherCohorts); len(cohortReasons) > 0 {
+	if cohortReasons := listCohortRefusals(selected, usage, allowsOtherCohorts); len(cohortReasons) > 0 {
 		return newDrainPlan(selected, usage, nil, append(reasons, cohortReasons...)), nil
 	}
 	request := reporting.PreviewRequest{Nodes: selected.listIDs(), IsDrain: true, AllowsOtherCohorts: allowsOtherCohorts}
@@ -82,8 +82,8 @@ func (client *Client) planDrain(ctx context.Context, selected selection, allowsO
 	return newDrainPlan(selected, usage, preview.CopiedBytes, reasons), err
 }
 
-// listWriteObstacles names the lack of nodes for a new volume under the policy of some cohort.
-func listWriteObstacles(clusterMap *cluster.Map) []string {
+// listWriteRefusals names the lack of nodes for a new volume under the policy of some cohort.
+func listWriteRefusals(clusterMap *cluster.Map) []string {
 	nodes := clusterMap.ListNodes(func(node cluster.Node) bool { return node.IsUpStorage() && node.IsInService() })
 	requiredCount := 0
 	for cohort := range clusterMap.CountCohortNodes() {
@@ -95,15 +95,15 @@ func listWriteObstacles(clusterMap *cluster.Map) []string {
 	return nil
 }
 
-// listToleranceObstacles repeats a check of the root, so that a refusal has all of its reasons.
-func listToleranceObstacles(before, draining *cluster.Map) []string {
+// listToleranceRefusals repeats a check of the root, so that a refusal has all of its reasons.
+func listToleranceRefusals(before, draining *cluster.Map) []string {
 	if err := reconfig.CheckRequiredDomains(draining, before); err != nil {
 		return []string{err.Error()}
 	}
 	return nil
 }
 
-func listSpaceObstacles(clusterMap *cluster.Map, usage reporting.UsageReport) []string {
+func listSpaceRefusals(clusterMap *cluster.Map, usage reporting.UsageReport) []string {
 	var requiredBytes, freeBytes int64
 	for id, node := range clusterMap.Nodes {
 		if node.Intent.IsDraining {
@@ -118,8 +118,8 @@ func listSpaceObstacles(clusterMap *cluster.Map, usage reporting.UsageReport) []
 	return nil
 }
 
-// listReplicaObstacles names the first tablet that cannot replace its draining members, or would lose its rack tolerance.
-func listReplicaObstacles(clusterMap *cluster.Map) []string {
+// listReplicaRefusals names the first tablet that cannot replace its draining members, or would lose its rack tolerance.
+func listReplicaRefusals(clusterMap *cluster.Map) []string {
 	// Maintenance only delays a replacement.
 	returning := clusterMap.ListNodes(func(node cluster.Node) bool { return node.IsInMaintenance() && !node.State.NeedsRebuild() })
 	clusterMap = clusterMap.PreviewNodes(cluster.ListNodeIDs(returning), markReturned)
@@ -174,7 +174,7 @@ func describeDrain(selected selection, usage reporting.UsageReport) (pending str
 	pending = fmt.Sprintf("%s (%s) and %s remain",
 		english.Plural(total.ShardCount, "shard", ""), config.Size(total.StoredBytes), english.Plural(total.ReplicaCount, "tablet replica", ""))
 	if total.ShardCount == 0 {
-		return describe.JoinReasons(append([]string{pending}, listReplicaObstacles(selected.Map)...)), nil
+		return describe.JoinReasons(append([]string{pending}, listReplicaRefusals(selected.Map)...)), nil
 	}
 	return pending + "; " + describe.FormatBacklog(usage.Drain, "a move"), nil
 }

@@ -32,16 +32,16 @@ func newDrainingMap(racks string) *cluster.Map {
 }
 
 func TestDrainObstacles(t *testing.T) {
-	require.Contains(t, describe.JoinReasons(listReplicaObstacles(newDrainingMap("abbbccc"))), "needs 7 members")
-	require.Contains(t, describe.JoinReasons(listReplicaObstacles(newDrainingMap("abbbcccc"))), "loss of a rack")
-	require.Empty(t, listReplicaObstacles(newDrainingMap("abbbccca")))
+	require.Contains(t, describe.JoinReasons(listReplicaRefusals(newDrainingMap("abbbccc"))), "needs 7 members")
+	require.Contains(t, describe.JoinReasons(listReplicaRefusals(newDrainingMap("abbbcccc"))), "loss of a rack")
+	require.Empty(t, listReplicaRefusals(newDrainingMap("abbbccca")))
 
-	require.Contains(t, describe.JoinReasons(listWriteObstacles(newDrainingMap("abcdefghi"))), "needs 9 storage nodes, and 8")
-	require.Empty(t, listWriteObstacles(newDrainingMap("abcdefghij")))
+	require.Contains(t, describe.JoinReasons(listWriteRefusals(newDrainingMap("abcdefghi"))), "needs 9 storage nodes, and 8")
+	require.Empty(t, listWriteRefusals(newDrainingMap("abcdefghij")))
 
 	for storedBytes, expectedCount := range map[int64]int{60: 0, 61: 1} {
 		usage := reporting.UsageReport{Nodes: map[topology.NodeID]reporting.NodeUsage{1: {StoredBytes: storedBytes}}}
-		require.Len(t, listSpaceObstacles(newDrainingMap("abcdefg"), usage), expectedCount)
+		require.Len(t, listSpaceRefusals(newDrainingMap("abcdefg"), usage), expectedCount)
 	}
 }
 
@@ -51,7 +51,7 @@ func TestDrainKeepsRackToleranceOfNewVolumes(t *testing.T) {
 		before := draining.PreviewNodes([]topology.NodeID{1}, func(node *cluster.Node) { node.Intent = cluster.NodeIntent{} })
 		before.Config = reconfig.RaiseFailureDomain(before)
 		draining.Config = before.Config
-		require.Len(t, listToleranceObstacles(before, draining), expectedCount, racks)
+		require.Len(t, listToleranceRefusals(before, draining), expectedCount, racks)
 	}
 }
 
@@ -85,6 +85,6 @@ func TestCohortObstacles(t *testing.T) {
 		"full receiver":     {fullRacks, fullRacks, true, 151, "holds 151 bytes.* 150 free"},
 	} {
 		usage := reporting.UsageReport{Nodes: map[topology.NodeID]reporting.NodeUsage{2: {StoredBytes: test.storedBytes}}}
-		require.Regexp(t, test.expectedPattern, describe.JoinReasons(listCohortObstacles(selectFirstNode(test.oldRacks, test.newRacks), usage, test.allowsOtherCohorts)), name)
+		require.Regexp(t, test.expectedPattern, describe.JoinReasons(listCohortRefusals(selectFirstNode(test.oldRacks, test.newRacks), usage, test.allowsOtherCohorts)), name)
 	}
 }

@@ -151,11 +151,11 @@ func (client *Client) tryChangeIntents(ctx context.Context, selector cluster.Nod
 
 // RemoveNodes removes nodes for good, and revokes their certificates.
 // Each must be drained or, with areDead, down. The shards of dead nodes are then
-// rebuilt at once, so they are refused if some volume cannot be decoded without them and the silent nodes. Unless allowsOtherCohorts is
+// rebuilt at once, so they are refused if some volume cannot be decoded without them and the unresponsive nodes. Unless allowsOtherCohorts is
 // set, they are also refused if their cohort would become too small.
 func (client *Client) RemoveNodes(ctx context.Context, selector cluster.NodeSelector, areDead, allowsOtherCohorts bool) error {
 	check := func(selected selection) error {
-		selected, silent, err := client.probeSelection(ctx, selected)
+		selected, unresponsive, err := client.probeSelection(ctx, selected)
 		if err != nil {
 			return err
 		}
@@ -176,19 +176,19 @@ func (client *Client) RemoveNodes(ctx context.Context, selector cluster.NodeSele
 					node.Name, english.Plural(node.ShardCount, "shard", ""), english.Plural(node.ReplicaCount, "tablet replica", ""))
 			}
 		}
-		if shortages := listCohortShortages(selected); len(shortages) > 0 && !allowsOtherCohorts {
-			return errkind.Conflict.Errorf("the removal is refused: %s", shortages[0].describeRefusal(sharingConsequence))
+		if deficits := listCohortDeficits(selected); len(deficits) > 0 && !allowsOtherCohorts {
+			return errkind.Conflict.Errorf("the removal is refused: %s", deficits[0].describeRefusal(sharingConsequence))
 		}
-		stopped := slices.Concat(selected.listIDs(), silent, cluster.ListNodeIDs(selected.ListNodes(cluster.Node.IsInMaintenance)))
-		if reasons := listGatewayObstacles(selected.PreviewNodes(stopped, markStopped), selected.nodes); len(reasons) > 0 {
+		stopped := slices.Concat(selected.listIDs(), unresponsive, cluster.ListNodeIDs(selected.ListNodes(cluster.Node.IsInMaintenance)))
+		if reasons := listGatewayRefusals(selected.PreviewNodes(stopped, markStopped), selected.nodes); len(reasons) > 0 {
 			return errkind.Conflict.Errorf("the removal is refused: %s", describe.JoinReasons(reasons))
 		}
-		preview, err := reporting.CollectPreviews(ctx, client.Cluster, selected.Map, reporting.PreviewRequest{Nodes: selected.listIDs(), AlsoStopped: silent})
+		preview, err := reporting.CollectPreviews(ctx, client.Cluster, selected.Map, reporting.PreviewRequest{Nodes: selected.listIDs(), AlsoStopped: unresponsive})
 		if err == nil && preview.Refusals.VolumeCount > 0 {
 			err = errkind.Conflict.Errorf("without these nodes, %s", describeRefusals(preview.Refusals, "cannot be decoded"))
 		}
-		probed := selected.PreviewUnresponsiveNodes(silent)
-		if reasons := listToleranceObstacles(probed, probed.PreviewNodes(selected.listIDs(), cluster.NewDrainChange(false))); err == nil && len(reasons) > 0 {
+		probed := selected.PreviewUnresponsiveNodes(unresponsive)
+		if reasons := listToleranceRefusals(probed, probed.PreviewNodes(selected.listIDs(), cluster.NewDrainChange(false))); err == nil && len(reasons) > 0 {
 			err = errkind.Conflict.Errorf("the removal is refused: %s", describe.JoinReasons(reasons))
 		}
 		return err

@@ -28,11 +28,11 @@ const loadBalancerDelay = 6 * time.Second
 // ErrUnsafeStop means that some nodes should not be stopped now.
 const ErrUnsafeStop errkind.Kind = "unsafe stop"
 
-// StopReport says whether Nodes may stop. Nodes that are down, silent, unaudited or in maintenance count as stopped already.
+// StopReport says whether Nodes may stop. Nodes that are down, unresponsive, unaudited or in maintenance count as stopped already.
 type StopReport struct {
 	IsSafe bool     `json:"safe"`
 	Nodes  []string `json:"nodes"`
-	// StoppedNodes are the other nodes that are down, silent or in maintenance.
+	// StoppedNodes are the other nodes that are down, unresponsive or in maintenance.
 	StoppedNodes []string `json:"stopped_nodes"`
 	// MinFaultTolerance is the number of further node losses that all volumes and tablets on the nodes would survive.
 	MinFaultTolerance int `json:"min_fault_tolerance"`
@@ -65,9 +65,9 @@ func (client *Client) CheckStop(ctx context.Context, selector cluster.NodeSelect
 	return client.checkStop(ctx, selected)
 }
 
-// probeSelection returns selected under a map that has the verdicts of fresh probes, and the nodes that are silent.
+// probeSelection returns selected under a map that has the verdicts of fresh probes, and the nodes that are unresponsive.
 func (client *Client) probeSelection(ctx context.Context, selected selection) (selection, []topology.NodeID, error) {
-	silent, err := client.ListUnresponsiveNodes(ctx)
+	unresponsive, err := client.ListUnresponsiveNodes(ctx)
 	if err != nil {
 		return selected, nil, err
 	}
@@ -75,13 +75,13 @@ func (client *Client) probeSelection(ctx context.Context, selected selection) (s
 	if err != nil {
 		return selected, nil, err
 	}
-	return selected.updateMap(clusterMap), silent, nil
+	return selected.updateMap(clusterMap), unresponsive, nil
 }
 
 func (client *Client) checkStop(ctx context.Context, selected selection) (*StopReport, error) {
 	startedAt := time.Now()
 	// Every node is probed first, so a restart that the map has missed counts too.
-	silent, err := client.ListUnresponsiveNodes(ctx)
+	unresponsive, err := client.ListUnresponsiveNodes(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -96,7 +96,7 @@ func (client *Client) checkStop(ctx context.Context, selected selection) (*StopR
 	}
 	request := reporting.PreviewRequest{
 		Nodes: selected.listIDs(), NeedsMargin: true,
-		AlsoStopped: append(silent, cluster.ListNodeIDs(clusterMap.ListNodes(cluster.Node.IsInMaintenance))...),
+		AlsoStopped: append(unresponsive, cluster.ListNodeIDs(clusterMap.ListNodes(cluster.Node.IsInMaintenance))...),
 	}
 	preview, err := reporting.CollectPreviews(ctx, client.Cluster, clusterMap, request)
 	if err != nil {
@@ -112,7 +112,7 @@ func (client *Client) checkStop(ctx context.Context, selected selection) (*StopR
 	selected = selected.updateMap(clusterMap)
 	report.addNodes(stopped, selected.nodes)
 	if slices.ContainsFunc(selected.nodes, cluster.Node.IsUpStorage) {
-		report.Reasons = append(report.Reasons, listPlacementObstacles(clusterMap.PreviewNodes(silent, markStopped), request.Nodes, markStopped)...)
+		report.Reasons = append(report.Reasons, listPlacementRefusals(clusterMap.PreviewNodes(unresponsive, markStopped), request.Nodes, markStopped)...)
 	}
 	for _, membership := range health.Memberships {
 		report.addTablet(clusterMap, stopped, membership, request.Nodes)
@@ -132,9 +132,9 @@ func (report *StopReport) addNodes(stopped *cluster.Map, nodes []cluster.Node) {
 		}
 	}
 	if slices.ContainsFunc(nodes, cluster.Node.IsUpStorage) {
-		report.Reasons = append(report.Reasons, listWriteObstacles(stopped)...)
+		report.Reasons = append(report.Reasons, listWriteRefusals(stopped)...)
 	}
-	report.Reasons = append(report.Reasons, listGatewayObstacles(stopped, nodes)...)
+	report.Reasons = append(report.Reasons, listGatewayRefusals(stopped, nodes)...)
 }
 
 // addTablet checks every step of a change of members, because the change can advance between the check and the stop.
@@ -263,13 +263,13 @@ func (client *Client) EndMaintenance(ctx context.Context, selector cluster.NodeS
 
 // describeAbsentNode names a selected node that does not answer a probe now, if there is one.
 func (client *Client) describeAbsentNode(ctx context.Context, selector cluster.NodeSelector) (string, error) {
-	silent, err := client.ListUnresponsiveNodes(ctx)
+	unresponsive, err := client.ListUnresponsiveNodes(ctx)
 	if err != nil {
 		return "", err
 	}
 	selected, err := client.selectNodes(ctx, selector)
 	for _, node := range selected.nodes {
-		if node.State != cluster.NodeUp || slices.Contains(silent, node.ID) {
+		if node.State != cluster.NodeUp || slices.Contains(unresponsive, node.ID) {
 			return fmt.Sprintf("node %s is not up", node.Name), nil
 		}
 	}

@@ -43,12 +43,12 @@ func (client *Client) GetRecentStatus(ctx context.Context, maxAge time.Duration)
 	})
 }
 
-// GetStatus probes every node and sums the summaries of all tablets; see coordinator.GetStatusReport.
+// GetStatus probes every node and sums the summaries of all tablets; see clusterstate.GetStatusReport.
 func (client *Client) GetStatus(ctx context.Context) (*Status, error) {
 	return client.GetRecentStatus(ctx, 0)
 }
 
-// getStatus passes maxAge to coordinator.GetReport.
+// getStatus passes maxAge to clusterstate.GetReport.
 func (client *Client) getStatus(ctx context.Context, maxAge time.Duration) (*Status, error) {
 	return client.buildStatus(ctx, func() (clusterstate.Report, error) {
 		return adminconn.CallRoot(ctx, client.Conn, clusterstate.GetReport, maxAge)

@@ -27,7 +27,7 @@ func newStatus(clusterMap *cluster.Map, report clusterstate.Report) *Status {
 		Outbox:  summary.Outbox,
 		Packing: PackingStatus(summary.Packing), Problems: []string{}, Unknowns: []string{}, Warnings: []string{},
 	}
-	presence := newNodePresence(clusterMap, report.SilentNodes)
+	presence := newNodePresence(clusterMap, report.UnresponsiveNodes)
 	if restore := clusterMap.Restore; restore.HasLostMoves {
 		status.addProblem("%s", LostMovesProblem)
 	} else if restore.HasQuarantine {
@@ -76,7 +76,7 @@ func newStatus(clusterMap *cluster.Map, report clusterstate.Report) *Status {
 	status.addClockSkews(report.ClockSkews)
 	status.addCertificateFailures(report.CertificateFailures)
 	status.addMasterKeyFailures(report.MasterKeyFailures)
-	status.addMetadataShortages(report.Memberships)
+	status.addMetadataSpaceWarnings(report.Memberships)
 	for _, membership := range report.Memberships {
 		status.addDivergedReplicas(clusterMap, membership)
 		status.addTablet(presence, membership)
@@ -196,7 +196,7 @@ func (status *Status) addTablet(presence nodePresence, membership replicaset.Mem
 		switch {
 		case isUpVoter && member.IsCurrent:
 			entry.CurrentVoterCount++
-		case isUpVoter && (presence.isSilent[node.ID] || member.IsAwaited):
+		case isUpVoter && (presence.isUnresponsive[node.ID] || member.IsAwaited):
 			lateVoterCount++
 		case member.IsVoter || node.ID != presence.Tablets[membership.Tablet].Move.To:
 			failedCount++

@@ -20,11 +20,11 @@ import (
 
 // statusScenario is a cluster of 12 nodes with all roles, which are the voters of tablet 1.
 type statusScenario struct {
-	// The first downCount nodes are down, the next silentCount are silent, and the next laggingCount are not current.
-	downCount, silentCount, laggingCount int
-	stale                                *clusterstate.StaleTablet
-	failure                              string
-	dataTolerance                        int
+	// The first downCount nodes are down, the next unresponsiveCount are unresponsive, and the next laggingCount are not current.
+	downCount, unresponsiveCount, laggingCount int
+	stale                                      *clusterstate.StaleTablet
+	failure                                    string
+	dataTolerance                              int
 }
 
 func (scenario statusScenario) buildStatus() *Status {
@@ -42,10 +42,10 @@ func (scenario statusScenario) buildStatus() *Status {
 		}}
 		if index < scenario.downCount {
 			node.State = cluster.NodeDown
-		} else if index < scenario.downCount+scenario.silentCount {
-			report.SilentNodes = append(report.SilentNodes, node.ID)
+		} else if index < scenario.downCount+scenario.unresponsiveCount {
+			report.UnresponsiveNodes = append(report.UnresponsiveNodes, node.ID)
 		}
-		isCurrent := index >= scenario.downCount+scenario.silentCount+scenario.laggingCount
+		isCurrent := index >= scenario.downCount+scenario.unresponsiveCount+scenario.laggingCount
 		membership.Members = append(membership.Members, tablet.Member{Peer: node.GetPeer(), IsVoter: true, IsCurrent: isCurrent})
 		entry.Members = append(entry.Members, node.GetPeer())
 		delta.Nodes = append(delta.Nodes, node)
@@ -72,14 +72,14 @@ func TestStatusDistinguishesUnknownFromOutage(t *testing.T) {
 		"all answer":              {statusScenario{}, HealthHealthy, 3, true},
 		"late tablet":             {statusScenario{stale: late}, HealthUnknown, 3, false},
 		"outdated summary":        {statusScenario{stale: outdated}, HealthUnknown, 3, false},
-		"late tablet and nodes":   {statusScenario{stale: late, silentCount: 12}, HealthUnknown, 3, false},
-		"error beside late nodes": {statusScenario{stale: late, silentCount: 12, failure: "no leader"}, HealthUnknown, 3, false},
-		"late voters":             {statusScenario{silentCount: 11}, HealthUnknown, 3, false},
+		"late tablet and nodes":   {statusScenario{stale: late, unresponsiveCount: 12}, HealthUnknown, 3, false},
+		"error beside late nodes": {statusScenario{stale: late, unresponsiveCount: 12, failure: "no leader"}, HealthUnknown, 3, false},
+		"late voters":             {statusScenario{unresponsiveCount: 11}, HealthUnknown, 3, false},
 		"lagging quorum":          {statusScenario{laggingCount: 11}, HealthUnknown, 3, false},
 		"lagging minority":        {statusScenario{laggingCount: 3}, HealthDegraded, 2, true},
 		"late tablet, 3 down":     {statusScenario{stale: late, downCount: 3}, HealthDegraded, 2, false},
 		"quorum is down":          {statusScenario{stale: late, downCount: 6}, HealthOutage, -1, true},
-		"members answer, no lead": {statusScenario{stale: late, silentCount: 1, failure: "no leader"}, HealthOutage, -1, true},
+		"members answer, no lead": {statusScenario{stale: late, unresponsiveCount: 1, failure: "no leader"}, HealthOutage, -1, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			test.scenario.dataTolerance = 3

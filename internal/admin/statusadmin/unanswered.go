@@ -16,13 +16,13 @@ import (
 // nodePresence is a map with the nodes that are up in it and have not answered in time. Their state is unknown.
 type nodePresence struct {
 	*cluster.Map
-	isSilent map[topology.NodeID]bool
+	isUnresponsive map[topology.NodeID]bool
 }
 
-func newNodePresence(clusterMap *cluster.Map, silent []topology.NodeID) nodePresence {
+func newNodePresence(clusterMap *cluster.Map, unresponsive []topology.NodeID) nodePresence {
 	presence := nodePresence{clusterMap, map[topology.NodeID]bool{}}
-	for _, id := range silent {
-		presence.isSilent[id] = true
+	for _, id := range unresponsive {
+		presence.isUnresponsive[id] = true
 	}
 	return presence
 }
@@ -33,7 +33,7 @@ func (status *Status) addUnknown(format string, arguments ...any) {
 
 // addReportGaps describes everything that report could not confirm.
 func (status *Status) addReportGaps(presence nodePresence, report clusterstate.Report) {
-	var lateTablets, silentNames []string
+	var lateTablets, unresponsiveNames []string
 	outdatedCount := 0
 	status.StaleTabletCount = len(report.StaleTablets)
 	for _, stale := range report.StaleTablets {
@@ -47,11 +47,11 @@ func (status *Status) addReportGaps(presence nodePresence, report clusterstate.R
 			lateTablets = append(lateTablets, fmt.Sprint(stale.ID))
 		}
 	}
-	for _, id := range report.SilentNodes {
-		silentNames = append(silentNames, presence.Nodes[id].Name)
+	for _, id := range report.UnresponsiveNodes {
+		unresponsiveNames = append(unresponsiveNames, presence.Nodes[id].Name)
 	}
 	status.addLateAnswers("tablet", lateTablets)
-	status.addLateAnswers("node", silentNames)
+	status.addLateAnswers("node", unresponsiveNames)
 	if outdatedCount > 0 {
 		status.addUnknown("the figures of %s await the next pass over the volumes",
 			english.Plural(outdatedCount, "tablet", ""))
@@ -74,21 +74,21 @@ func (status *Status) addLateAnswers(noun string, names []string) {
 func (status *Status) addUnansweredTablet(presence nodePresence, id tablet.ID, failure string) Health {
 	entry := TabletStatus{ID: uint32(id), Health: HealthOutage}
 	var downNames []string
-	silentCount := 0
+	unresponsiveCount := 0
 	for _, member := range presence.Tablets[id].Members {
 		node := presence.Nodes[member.ID]
 		entry.Members = append(entry.Members, node.Name)
 		if node.State != cluster.NodeUp {
 			downNames = append(downNames, node.Name)
-		} else if presence.isSilent[node.ID] {
-			silentCount++
+		} else if presence.isUnresponsive[node.ID] {
+			unresponsiveCount++
 		}
 	}
 	tolerance := len(entry.Members) - len(downNames) - (len(entry.Members)/2 + 1)
 	switch {
 	case tolerance < 0:
 		status.addProblem("tablet %d has no quorum without %s", id, english.WordSeries(downNames, "and"))
-	case failure != "" && silentCount <= tolerance:
+	case failure != "" && unresponsiveCount <= tolerance:
 		status.addProblem("tablet %d has no working leader", id)
 		tolerance = -1
 	case len(downNames) > 0:

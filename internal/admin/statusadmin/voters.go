@@ -130,8 +130,8 @@ func (status *Status) addDivergedReplicas(clusterMap *cluster.Map, membership re
 	}
 }
 
-// addMetadataShortages requires that the nodes have been added. A shortage is only a warning, because no redundancy is lost.
-func (status *Status) addMetadataShortages(memberships []replicaset.Membership) {
+// addMetadataSpaceWarnings requires that the nodes have been added. Low space is only a warning, because no redundancy is lost.
+func (status *Status) addMetadataSpaceWarnings(memberships []replicaset.Membership) {
 	isLowByID := map[string]bool{}
 	for _, membership := range memberships {
 		for _, id := range membership.MembersLowOnSpace {

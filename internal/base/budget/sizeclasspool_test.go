@@ -51,7 +51,7 @@ func TestRequestDoesNotWaitForLargerSizeClasses(t *testing.T) {
 
 func TestWaitingSmallRequestsUseTheWholePoolAndDoNotStarveALargeOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		// The shared part has room for 14 of these requests, and their reserve for 1.
+		// The shared part has capacity for 14 of these requests, and their reserve for 1.
 		const byteCount, concurrentCount = sizeClassPoolBytes / 16, 15
 		var holders sync.WaitGroup
 		defer holders.Wait()

@@ -25,7 +25,7 @@ func GetStarvationHold(lateness time.Duration) time.Duration {
 	return min(maxTimeoutStretch*lateness, maxTimeoutHold)
 }
 
-// StarvationMeter stretches timeouts while ticks are late: the silence of a peer is then likely to be
+// StarvationMeter stretches timeouts while ticks are late: a missing answer of a peer is then likely to be
 // a delay in this process, and acting on it would only add load.
 type StarvationMeter struct {
 	remainingHold time.Duration

@@ -9,8 +9,8 @@ import (
 )
 
 // PlanFinalization returns the highest format level that all nodes support, which is at least the required one.
-// laggards are the nodes that keep it below that of another node. Nodes that are lost or replaced do not count.
-func PlanFinalization(current *cluster.Map) (level release.Level, laggards []cluster.Node) {
+// outdatedNodes are the nodes that keep it below that of another node. Nodes that are lost or replaced do not count.
+func PlanFinalization(current *cluster.Map) (level release.Level, outdatedNodes []cluster.Node) {
 	nodes := current.ListNodes(func(node cluster.Node) bool { return !node.State.NeedsRebuild() })
 	required := current.GetLevels().Required
 	level = required
@@ -23,16 +23,16 @@ func PlanFinalization(current *cluster.Map) (level release.Level, laggards []clu
 	}
 	for _, node := range nodes {
 		if level < highest && node.Release.MaxLevel <= level {
-			laggards = append(laggards, node)
+			outdatedNodes = append(outdatedNodes, node)
 		}
 	}
-	return level, laggards
+	return level, outdatedNodes
 }
 
-// NewLaggardError explains why the required level cannot rise. laggards must not be empty.
-func NewLaggardError(current *cluster.Map, laggards []cluster.Node) error {
-	first := laggards[0]
+// NewOutdatedNodeError explains why the required level cannot rise. outdatedNodes must not be empty.
+func NewOutdatedNodeError(current *cluster.Map, outdatedNodes []cluster.Node) error {
+	first := outdatedNodes[0]
 	return errkind.Conflict.Errorf("%s not support format level %d, such as %s, which is %s: "+
 		"upgrade them, or remove those that will not return",
-		english.Plural(len(laggards), "node does", "nodes do"), current.GetLevels().Required+1, first.Name, first.State)
+		english.Plural(len(outdatedNodes), "node does", "nodes do"), current.GetLevels().Required+1, first.Name, first.State)
 }

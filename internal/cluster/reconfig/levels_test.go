@@ -17,9 +17,9 @@ func TestPlanFinalization(t *testing.T) {
 		state    cluster.NodeState
 	}
 	for name, test := range map[string]struct {
-		nodes            []node
-		expectedLevel    release.Level
-		expectedLaggards []topology.NodeID
+		nodes               []node
+		expectedLevel       release.Level
+		expectedOutdatedIDs []topology.NodeID
 	}{
 		"one level":              {[]node{{4, cluster.NodeUp}, {4, cluster.NodeUp}}, 4, nil},
 		"mixed":                  {[]node{{5, cluster.NodeUp}, {4, cluster.NodeUp}}, 4, []topology.NodeID{2}},
@@ -37,8 +37,8 @@ func TestPlanFinalization(t *testing.T) {
 			info.Release.MaxLevel = entry.maxLevel
 			delta.Nodes = append(delta.Nodes, cluster.Node{NodeInfo: info, State: entry.state})
 		}
-		level, laggards := PlanFinalization(new(cluster.Map).ApplyDelta(delta))
+		level, outdatedNodes := PlanFinalization(new(cluster.Map).ApplyDelta(delta))
 		require.Equal(t, test.expectedLevel, level, name)
-		require.ElementsMatch(t, test.expectedLaggards, cluster.ListNodeIDs(laggards), name)
+		require.ElementsMatch(t, test.expectedOutdatedIDs, cluster.ListNodeIDs(outdatedNodes), name)
 	}
 }

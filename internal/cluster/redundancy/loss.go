@@ -40,7 +40,7 @@ func ListUntriedBlocks(current *cluster.Map, volume *volumemeta.Volume) shard.Ra
 
 // IsExtentLost reports whether extent would be unreadable even if every node in the state NodeDown came back. mayRecover is
 // true if more of volume may become readable, and the replaced nodes that cannot return alone leave extent readable.
-func IsExtentLost(current *cluster.Map, volume *volumemeta.Volume, extent shard.Extent) (isGone, mayRecover bool) {
+func IsExtentLost(current *cluster.Map, volume *volumemeta.Volume, extent shard.Extent) (isLost, mayRecover bool) {
 	return isExtentUndecodable(current, volume, extent, cluster.NodeLost), mayDecodeMore(current, volume) && !isExtentUndecodable(current, volume, extent, cluster.NodeReplaced)
 }
 

@@ -18,7 +18,7 @@ import (
 func TestExtentIsGoneOnlyWithMoreGoneNodesThanParities(t *testing.T) {
 	for _, test := range []struct {
 		states             []cluster.NodeState
-		isGone, mayRecover bool
+		isLost, mayRecover bool
 	}{
 		{[]cluster.NodeState{cluster.NodeReplaced, cluster.NodeReplaced, cluster.NodeLost, cluster.NodeDown, cluster.NodeDown}, false, true},
 		{[]cluster.NodeState{cluster.NodeReplaced, cluster.NodeReplaced, cluster.NodeLost, cluster.NodeLost}, true, true},
@@ -34,8 +34,8 @@ func TestExtentIsGoneOnlyWithMoreGoneNodesThanParities(t *testing.T) {
 			}
 			volume.Shards, current.Nodes[id] = append(volume.Shards, volumemeta.Shard{Role: role, Node: id}), cluster.Node{State: state}
 		}
-		isGone, mayRecover := IsExtentLost(current, volume, shard.Extent{Length: 12 << 20})
-		require.Equal(t, test.isGone, isGone, test.states)
+		isLost, mayRecover := IsExtentLost(current, volume, shard.Extent{Length: 12 << 20})
+		require.Equal(t, test.isLost, isLost, test.states)
 		require.Equal(t, test.mayRecover, mayRecover, test.states)
 	}
 }
@@ -99,8 +99,8 @@ func TestExtentMayRecoverWhileReplacedNodesMayReturnWithTheirDisks(t *testing.T)
 			}
 			volume.Shards, current.Nodes[id] = append(volume.Shards, volumemeta.Shard{Role: role, Node: id}), node
 		}
-		isGone, mayRecover := IsExtentLost(current, volume, shard.Extent{Length: 12 << 20})
-		assert.True(t, isGone, name)
+		isLost, mayRecover := IsExtentLost(current, volume, shard.Extent{Length: 12 << 20})
+		assert.True(t, isLost, name)
 		assert.Equal(t, testCase.mayRecover, mayRecover, name)
 	}
 }

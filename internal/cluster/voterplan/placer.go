@@ -5,7 +5,7 @@ import (
 	"restripe/internal/placement"
 )
 
-// voterPlacer selects a tablet's voters among the metadata servers that are neither gone nor retired.
+// voterPlacer selects a tablet's voters among the metadata servers that are neither lost, replaced nor retired.
 type voterPlacer struct {
 	clusterMap  *cluster.Map
 	targetCount int

@@ -47,7 +47,7 @@ func getTargetVoterCount(current *cluster.Map, servers []cluster.Node) int {
 
 // PlaceMembers returns the voters that a tablet should have. It prefers its voters, and then its learners.
 //
-// A voter that is gone is replaced, and stays while no server can replace it. Only a voter that an operator has retired
+// A voter that is lost or replaced is replaced, and stays while no server can replace it. Only a voter that an operator has retired
 // leaves without a replacement, and only if 2r+1 voters remain. It also stays while a replacement is only absent.
 func PlaceMembers(current *cluster.Map, voters []topology.Peer, learners ...topology.Peer) []topology.Peer {
 	return placeMembers(current, voters, learners, cluster.Node.AcceptsReplicas)
@@ -56,7 +56,7 @@ func PlaceMembers(current *cluster.Map, voters []topology.Peer, learners ...topo
 // placeMembers adds only metadata servers that satisfy isCandidate.
 func placeMembers(current *cluster.Map, voters, learners []topology.Peer, isCandidate func(cluster.Node) bool) []topology.Peer {
 	var kept []placement.Node
-	var gone, draining, retired []topology.Peer
+	var lost, draining, retired []topology.Peer
 	members := slices.Concat(voters, learners)
 	for index, member := range members {
 		switch node, exists := current.Nodes[member.ID]; {
@@ -67,7 +67,7 @@ func placeMembers(current *cluster.Map, voters, learners []topology.Peer, isCand
 		case index >= len(voters):
 			// A learner needs no replacement.
 		case !isRetiredServer(node):
-			gone = append(gone, member)
+			lost = append(lost, member)
 		case node.Intent.IsDraining && !node.State.NeedsRebuild() && node.HasRole(config.RoleMetadata):
 			draining = append(draining, member)
 		default:
@@ -78,7 +78,7 @@ func placeMembers(current *cluster.Map, voters, learners []topology.Peer, isCand
 	voterCount := min(placer.targetCount, max(len(voters), len(kept), current.GetBaseVoterCount()))
 	placed := listPeers(current, placer.placeVoters(kept, voterCount))
 	if len(placed) < voterCount {
-		placed = padVoters(padVoters(placed, gone, voterCount), draining, len(voters))
+		placed = padVoters(padVoters(placed, lost, voterCount), draining, len(voters))
 	}
 	return padVoters(placed, slices.Concat(draining, retired), max(voterCount, current.GetMinVoterCount()))
 }

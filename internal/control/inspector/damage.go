@@ -259,7 +259,7 @@ func (scan *damageScan) assessForeignContents(ctx context.Context, router *routi
 }
 
 // probeExtent reads an extent that touches an undecodable block from the nodes that are up or excluded. If one of
-// those does not answer this leader, a failure is only cluster.Unverified, because a gateway may reach that node.
+// those does not answer this leader, a failure is only redundancy.Unverified, because a gateway may reach that node.
 func probeExtent(
 	ctx context.Context, client *shardclient.Client, clusterMap *cluster.Map, volume *volumemeta.Volume,
 	extent shard.Extent,

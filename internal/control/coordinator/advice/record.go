@@ -36,7 +36,7 @@ type cohortRecord struct {
 	PurgedFailures map[topology.NodeID]durability.Day `cbor:"8,keyasint,omitempty"`
 }
 
-// outage describes a node that is gone. It is deleted if that node returns with its data.
+// outage describes a node that is lost or replaced. It is deleted if that node returns with its data.
 type outage struct {
 	LostAt     time.Time `cbor:"1,keyasint"`
 	IsFailure  bool      `cbor:"2,keyasint,omitempty"`
@@ -154,7 +154,7 @@ func (record *cohortRecord) getLatestUnrepairedLoss() (lostAt time.Time) {
 	return lostAt
 }
 
-// finishRepairs ends the repair of the nodes that are gone in Map and have no shard left in usage.
+// finishRepairs ends the repair of the nodes that are lost or replaced in clusterMap and have no shard left in usage.
 func (record *cohortRecord) finishRepairs(clusterMap *cluster.Map, usage reporting.CohortUsage, now time.Time) (hasChanged bool) {
 	for id, entry := range record.Outages {
 		node := clusterMap.Nodes[id]

@@ -64,11 +64,11 @@ const (
 const GetStatusReport tablet.Method[time.Duration, Report] = "coordinator.GetStatusReport"
 
 // Report is the state of the nodes and tablets. Summary can overstate the redundancy only if the report
-// has a silent or restarted node, or a stale tablet.
+// has an unresponsive or restarted node, or a stale tablet.
 type Report struct {
 	// MapVersion is that of the map under which the tablets answered.
-	MapVersion  uint64
-	SilentNodes []topology.NodeID
+	MapVersion        uint64
+	UnresponsiveNodes []topology.NodeID
 	// RestartedNodes have answered with a new epoch that the map does not have yet.
 	RestartedNodes []topology.NodeID
 	// Summary lacks the volumes of StaleTablets. Totals has their last known figures, and the current ones of the others.
@@ -164,8 +164,8 @@ func (r *Reporter) getExactReport(ctx context.Context, maxAge time.Duration, may
 		defer cancel()
 	}
 	report, err := r.collectTabletReports(tabletCtx, clusterMap, collectionMode{mayOmitTablets: mayOmitTablets})
-	report.SilentNodes, report.RestartedNodes = check.Unresponsive, check.Restarted
-	r.monitor.ConfirmCurrentMembers(ctx, clusterMap, report.Memberships, report.SilentNodes, check.Since)
+	report.UnresponsiveNodes, report.RestartedNodes = check.Unresponsive, check.Restarted
+	r.monitor.ConfirmCurrentMembers(ctx, clusterMap, report.Memberships, report.UnresponsiveNodes, check.Since)
 	return report, cmp.Or(err, r.addLineageRefusals(ctx, clusterMap, &report))
 }
 
@@ -192,8 +192,8 @@ func (r *Reporter) getBoundedReport(ctx context.Context, deadline time.Time, max
 	mode.repeatsIncomplete = true
 	report, err := r.collectTabletReports(boundedCtx, clusterMap, mode)
 	probes.Wait()
-	report.SilentNodes, report.RestartedNodes = r.monitor.ListUnconfirmedNodes(nodes, since)
-	r.monitor.ConfirmCurrentMembers(boundedCtx, clusterMap, report.Memberships, report.SilentNodes, since)
+	report.UnresponsiveNodes, report.RestartedNodes = r.monitor.ListUnconfirmedNodes(nodes, since)
+	r.monitor.ConfirmCurrentMembers(boundedCtx, clusterMap, report.Memberships, report.UnresponsiveNodes, since)
 	return report, cmp.Or(err, ctx.Err(), r.addLineageRefusals(ctx, clusterMap, &report))
 }
 
@@ -225,7 +225,7 @@ func (mode collectionMode) filterError(ctx context.Context, err error) error {
 
 var publishedCollection = collectionMode{usesPublishedSummaries: true, mayOmitTablets: true}
 
-// collectTabletReports returns a Report without silent and restarted nodes.
+// collectTabletReports returns a Report without unresponsive and restarted nodes.
 func (r *Reporter) collectTabletReports(
 	ctx context.Context, clusterMap *cluster.Map, mode collectionMode,
 ) (Report, error) {

@@ -293,7 +293,7 @@ func (m *Monitor) recordVerdicts(editor mapstore.Editor) {
 	}
 }
 
-// NodeCheck compares the nodes that are up in Map with their answers since a time; see ListUnconfirmedNodes.
+// NodeCheck compares the nodes that are up in clusterMap with their answers since a time; see ListUnconfirmedNodes.
 type NodeCheck struct {
 	Map                     *cluster.Map
 	Since                   time.Time

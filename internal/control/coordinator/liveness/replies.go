@@ -125,18 +125,18 @@ func (m *Monitor) ListUnansweredNodes(nodes []cluster.Node, since time.Time) (un
 }
 
 // ListUnconfirmedNodes returns those of nodes that have not answered since a time, and those whose answer starts a new epoch.
-func (m *Monitor) ListUnconfirmedNodes(nodes []cluster.Node, since time.Time) (silent, restarted []topology.NodeID) {
+func (m *Monitor) ListUnconfirmedNodes(nodes []cluster.Node, since time.Time) (unresponsive, restarted []topology.NodeID) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for _, node := range nodes {
 		seen := m.observations[node.ID]
 		if !seen.hasAnsweredSince(since) {
-			silent = append(silent, node.ID)
+			unresponsive = append(unresponsive, node.ID)
 		} else if mapstore.ApplyInfo(node, seen.reply.Info).Epoch != node.Epoch {
 			restarted = append(restarted, node.ID)
 		}
 	}
-	return silent, restarted
+	return unresponsive, restarted
 }
 
 // ListCertificateFailures returns each ProbeReply.CertificateFailure that is not empty.

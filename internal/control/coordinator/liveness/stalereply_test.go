@@ -84,7 +84,7 @@ func TestMemberThatIsDownIsNotCurrentByAnEarlierReply(t *testing.T) {
 	f.addRefusedProbes()
 	report, err := f.reporter.CollectReport(t.Context(), 0)
 	require.NoError(t, err)
-	require.NotContains(t, report.SilentNodes, checkedNodeID)
+	require.NotContains(t, report.UnresponsiveNodes, checkedNodeID)
 	require.False(t, report.Memberships[0].Members[0].IsCurrent)
 }
 
@@ -96,7 +96,7 @@ func TestChecksListNodesThatAreUpByAnEarlierReply(t *testing.T) {
 		},
 		"GetReport": func(t *testing.T, f staleReplyFixture) ([]topology.NodeID, error) {
 			report, err := f.reporter.CollectReport(t.Context(), 0)
-			return slices.Concat(report.SilentNodes, report.RestartedNodes), err
+			return slices.Concat(report.UnresponsiveNodes, report.RestartedNodes), err
 		},
 	}
 	for caseName, test := range map[string]struct {

@@ -49,7 +49,7 @@ type registrationResults struct {
 	Failures         nodeErrors
 }
 
-// formerAddressTimeout is how long the recorded address of a node that is not down must be silent before it can change.
+// formerAddressTimeout is how long the recorded address of a node that is not down must be unresponsive before it can change.
 const formerAddressTimeout = 10 * time.Second
 
 // ErrDuplicateNode refuses the registration of a server whose node ID another running server has.

@@ -60,9 +60,9 @@ func registerUpgradeHandlers(host *tablet.Host, store *mapstore.Store) {
 }
 
 func finalizeUpgrade(editor mapstore.Editor, _ metadata.Empty) error {
-	level, laggards := reconfig.PlanFinalization(editor.Map)
-	if level == editor.GetLevels().Required && len(laggards) > 0 {
-		return reconfig.NewLaggardError(editor.Map, laggards)
+	level, outdatedNodes := reconfig.PlanFinalization(editor.Map)
+	if level == editor.GetLevels().Required && len(outdatedNodes) > 0 {
+		return reconfig.NewOutdatedNodeError(editor.Map, outdatedNodes)
 	}
 	// The map may still have the release of this node's previous process.
 	if err := release.GetInfo().CheckLevels(release.Levels{Required: level}); err != nil {
@@ -97,7 +97,7 @@ func (publisher *Publisher) activateLevel(ctx context.Context, clusterMap *clust
 	})
 }
 
-// listRefusals omits those that are obsolete in Map.
+// listRefusals omits those that are obsolete in clusterMap.
 func listRefusals(reader tablet.Reader, clusterMap *cluster.Map, now time.Time) ([]Refusal, error) {
 	refusals, _, err := refusalTable.Get(reader, nil)
 	if len(refusals) == 0 {

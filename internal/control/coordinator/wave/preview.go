@@ -37,7 +37,7 @@ func (tracker *Tracker) PreviewWave(ctx context.Context, request cluster.WaveReq
 	}, err
 }
 
-// probeFreeSpace describes the storage nodes that are not gone. The map lags and omits small changes of free space, so
+// probeFreeSpace describes the storage nodes that are neither lost nor replaced. The map lags and omits small changes of free space, so
 // it serves only for the nodes that do not answer.
 func (tracker *Tracker) probeFreeSpace(ctx context.Context, clusterMap *cluster.Map) (infos []cluster.NodeInfo) {
 	replies := tracker.monitor.CollectRecentReplies(ctx, clusterMap)

@@ -276,7 +276,7 @@ func (tracker *Tracker) trackWave(ctx context.Context, clusterMap *cluster.Map) 
 }
 
 // advanceCohortPasses returns the backlog of each cohort of the wave, and the unpaused cohorts that have no volume left to
-// wait for. A tablet may have answered under a later map than Map, so the backlogs must not depend on the pause.
+// wait for. A tablet may have answered under a later map than clusterMap, so the backlogs must not depend on the pause.
 func (tracker *Tracker) advanceCohortPasses(clusterMap *cluster.Map, summary reporting.Summary, now time.Time) (backlogs map[string]reporting.Backlog, finished []string) {
 	backlogs, passes := map[string]reporting.Backlog{}, map[string]wavePass{}
 	for cohort := range clusterMap.Wave.Targets {
@@ -291,7 +291,7 @@ func (tracker *Tracker) advanceCohortPasses(clusterMap *cluster.Map, summary rep
 	return backlogs, finished
 }
 
-// recordProgress finishes the wave of Map if progress has an end. The counters grow with the cluster, so they
+// recordProgress finishes the wave of clusterMap if progress has an end. The counters grow with the cluster, so they
 // are stored less often.
 func (tracker *Tracker) recordProgress(ctx context.Context, clusterMap *cluster.Map, progress Progress) error {
 	isCheckpointDue, hasStored := time.Since(tracker.counters.storedAt) > time.Duration(len(clusterMap.Nodes))*checkpointIntervalPerNode, false

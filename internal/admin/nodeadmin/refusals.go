@@ -25,11 +25,11 @@ func markStopped(node *cluster.Node) {
 // markReturned is the change of cluster.Map.PreviewNodes for a node whose outage and maintenance end.
 func markReturned(node *cluster.Node) { node.State, node.Intent.MaintenanceExpiry = cluster.NodeUp, 0 }
 
-// listPlacementObstacles returns the error that writes would get after change has been applied to the nodes of ids, either at once
+// listPlacementRefusals returns the error that writes would get after change has been applied to the nodes of ids, either at once
 // or after the absent nodes have returned. It omits an error that change does not cause, so that a full cluster can be maintained,
-// and one that listWriteObstacles names.
-func listPlacementObstacles(clusterMap *cluster.Map, ids []topology.NodeID, change func(*cluster.Node)) []string {
-	if len(listWriteObstacles(clusterMap.PreviewNodes(ids, change))) > 0 {
+// and one that listWriteRefusals names.
+func listPlacementRefusals(clusterMap *cluster.Map, ids []topology.NodeID, change func(*cluster.Node)) []string {
+	if len(listWriteRefusals(clusterMap.PreviewNodes(ids, change))) > 0 {
 		return nil
 	}
 	expected := cluster.ListNodeIDs(clusterMap.ListNodes(func(node cluster.Node) bool { return !node.State.NeedsRebuild() }))
@@ -45,8 +45,8 @@ func isUpGateway(node cluster.Node) bool {
 	return node.State == cluster.NodeUp && node.HasRole(config.RoleGateway)
 }
 
-// listGatewayObstacles returns a reason if nodes include a running gateway, and remaining has none that is up.
-func listGatewayObstacles(remaining *cluster.Map, nodes []cluster.Node) []string {
+// listGatewayRefusals returns a reason if nodes include a running gateway, and remaining has none that is up.
+func listGatewayRefusals(remaining *cluster.Map, nodes []cluster.Node) []string {
 	if slices.ContainsFunc(nodes, isUpGateway) && len(remaining.ListNodes(isUpGateway)) == 0 {
 		return []string{"no gateway would be left"}
 	}
@@ -55,15 +55,15 @@ func listGatewayObstacles(remaining *cluster.Map, nodes []cluster.Node) []string
 
 const sharingConsequence = "its volumes would be shared with other cohorts, and converted to the most durable of their profiles"
 
-// cohortShortage is a cohort that is too small for a volume without some selected nodes, and not with them.
-type cohortShortage struct {
+// cohortDeficit is a cohort that is too small for a volume without some selected nodes, and not with them.
+type cohortDeficit struct {
 	size cluster.CohortSize
 	// receivers are the other cohorts that have enough nodes for a whole volume.
 	receivers []cluster.CohortSize
 }
 
-// listCohortShortages omits a cohort if no other has a node, because nothing can become shared then.
-func listCohortShortages(selected selection) (shortages []cohortShortage) {
+// listCohortDeficits omits a cohort if no other has a node, because nothing can become shared then.
+func listCohortDeficits(selected selection) (deficits []cohortDeficit) {
 	remaining := selected.PreviewNodes(selected.listIDs(), cluster.NewDrainChange(false))
 	var sizes []cluster.CohortSize
 	for _, cohort := range slices.Sorted(maps.Keys(selected.CountCohortNodes())) {
@@ -72,28 +72,28 @@ func listCohortShortages(selected selection) (shortages []cohortShortage) {
 	for _, size := range sizes {
 		others := slices.DeleteFunc(slices.Clone(sizes), func(other cluster.CohortSize) bool { return other.Name == size.Name || len(other.Nodes) == 0 })
 		if len(others) > 0 && size.HasBecomeTooSmall(selected.GetCohortSize(size.Name)) {
-			shortages = append(shortages, cohortShortage{size, slices.DeleteFunc(others, func(other cluster.CohortSize) bool { return !other.HasEnoughNodes() })})
+			deficits = append(deficits, cohortDeficit{size, slices.DeleteFunc(others, func(other cluster.CohortSize) bool { return !other.HasEnoughNodes() })})
 		}
 	}
-	return shortages
+	return deficits
 }
 
-func (shortage cohortShortage) describeRefusal(consequence string) string {
-	return fmt.Sprintf("%s, so %s: add nodes to it first, or pass --allow-other-cohorts", shortage.size, consequence)
+func (deficit cohortDeficit) describeRefusal(consequence string) string {
+	return fmt.Sprintf("%s, so %s: add nodes to it first, or pass --allow-other-cohorts", deficit.size, consequence)
 }
 
-// listCohortObstacles names each cohort that a drain would make too small. With allowsOtherCohorts, it names only
+// listCohortRefusals names each cohort that a drain would make too small. With allowsOtherCohorts, it names only
 // those whose volumes would overfill their receivers.
-func listCohortObstacles(selected selection, usage reporting.UsageReport, allowsOtherCohorts bool) (reasons []string) {
-	for _, shortage := range listCohortShortages(selected) {
+func listCohortRefusals(selected selection, usage reporting.UsageReport, allowsOtherCohorts bool) (reasons []string) {
+	for _, deficit := range listCohortDeficits(selected) {
 		var storedBytes, freeBytes int64
 		var names []string
 		for id, held := range usage.Nodes {
-			if selected.Nodes[id].Cohort == shortage.size.Name {
+			if selected.Nodes[id].Cohort == deficit.size.Name {
 				storedBytes += held.StoredBytes
 			}
 		}
-		for _, receiver := range shortage.receivers {
+		for _, receiver := range deficit.receivers {
 			names = append(names, fmt.Sprintf("%s (%s)", receiver.Name, selected.GetPolicy(receiver.Name).Profile))
 			for _, node := range receiver.Nodes {
 				freeBytes += node.FreeBytes
@@ -101,11 +101,11 @@ func listCohortObstacles(selected selection, usage reporting.UsageReport, allows
 		}
 		switch {
 		case !allowsOtherCohorts && len(names) == 0:
-			reasons = append(reasons, shortage.describeRefusal(sharingConsequence))
+			reasons = append(reasons, deficit.describeRefusal(sharingConsequence))
 		case !allowsOtherCohorts:
-			reasons = append(reasons, shortage.describeRefusal("its volumes would move to cohort "+strings.Join(names, " or ")+" and take that profile"))
+			reasons = append(reasons, deficit.describeRefusal("its volumes would move to cohort "+strings.Join(names, " or ")+" and take that profile"))
 		case len(names) > 0 && storedBytes > freeBytes:
-			reasons = append(reasons, fmt.Sprintf("%s; it holds %d bytes, and the cohorts that can take its volumes have %d free", shortage.size, storedBytes, freeBytes))
+			reasons = append(reasons, fmt.Sprintf("%s; it holds %d bytes, and the cohorts that can take its volumes have %d free", deficit.size, storedBytes, freeBytes))
 		}
 	}
 	return reasons
