@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
 
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/qos"
@@ -23,6 +25,7 @@ import (
 	"restripe/internal/rpc/rpctest"
 	"restripe/internal/shard"
 	"restripe/internal/storage"
+	"restripe/internal/storage/pack"
 	"restripe/internal/storage/shardclient"
 	"restripe/internal/storage/shardservice"
 	"restripe/internal/storage/shardstore"
@@ -315,4 +318,137 @@ func TestShardsAreInferredFromFiles(t *testing.T) {
 	}
 	require.Len(t, numbers, 18+3)
 	require.Len(t, volume.Retiring, 3)
+}
+
+func TestNarrowCopyWithoutFirstChunkReplacesLessRedundantRow(t *testing.T) {
+	volume := newTestVolume(t, erasure.Nested, wideProfile)
+	members := volume.newMembers(1, 100)
+	expected := volume.appendRow(members)
+	copies, err := volume.searchCopies(members, func(sought *soughtExtent) { sought.tolerance = 0 }, 0)
+	require.NoError(t, err)
+	require.Equal(t, expected, copies)
+}
+
+func TestCopiesAreFoundInFilesThatStoreZerosAsHoles(t *testing.T) {
+	volume := newTestVolume(t, erasure.Nested, wideProfile)
+	members := []testMember{{"zeros", make([]byte, 12*testChunkSize)}}
+	expected := volume.appendRow(members)
+	for slot := 1; slot <= 6; slot++ {
+		directory, err := volume.disks[slot].OpenDirectory(shardDirectory)
+		require.NoError(t, err)
+		file, err := directory.OpenFile(shardstore.GetFileName(volume.shards[slot].Shard), shardstore.OpenExisting)
+		require.NoError(t, err)
+		require.NoError(t, file.PunchHole(shardstore.GetBlockOffset(0), volume.nextBlock*shard.BlockSize))
+	}
+	volume.requireCopies(members, expected)
+	volume.requireCopies(members, expected, 0, 12, 13)
+}
+
+func TestOnlyPunchedBlocksAreEvidenceOfALostRow(t *testing.T) {
+	// Each key has one character for each of the 4 shards of a row: punched, on a missing node, with a device error, or stored as a hole.
+	for states, isExpectedLost := range map[string]bool{"....": true, "???.": true, "???e": false, "..?e": true, "ssss": false, ".sss": false} {
+		volume := &volumemeta.Volume{ID: shard.NewVolumeID(1, 1), Code: metadata.NewDefaultSettings().Code, Profile: wideProfile}
+		s := &tabletSurvey{
+			survey: &survey{nodes: nodeSet{}, files: map[shard.VolumeID][]shardFile{}}, volumes: map[shard.VolumeID]*volumemeta.Volume{volume.ID: volume},
+			inspectVolume: func(shard.VolumeID) ([]shard.Ranges, error) { return make([]shard.Ranges, len(states)), nil },
+			verifyBlock:   func(file storage.Location, _ int64) (bool, error) { return states[file.Shard.Number] == 's', nil },
+			impairedRows:  newScratchTable[impairedRow](newTestScratchDatabase(t)),
+		}
+		for _, role := range volume.Code.ListRoles(wideProfile) {
+			if !role.IsStored(1) {
+				continue
+			}
+			entry := volumemeta.Shard{Number: uint32(len(volume.Shards)), Role: role, Node: topology.NodeID(len(volume.Shards) + 1)}
+			if volume.Shards = append(volume.Shards, entry); states[entry.Number] != '?' {
+				s.nodes[entry.Node] = membership.RestoreState{}
+				s.addFiles(entry.Node, []shard.ID{volume.GetShardID(entry)})
+			}
+			if states[entry.Number] == 'e' {
+				s.unreadableFiles.Store(volume.GetShardID(entry), struct{}{})
+			}
+		}
+		isLost, err := s.IsRowLost(volume.ID, shard.Range{Count: 1}, 1)
+		require.NoError(t, err)
+		require.Equal(t, isExpectedLost, isLost, states)
+		_, isImpaired, err := s.impairedRows.getEntry(encodeRowAddress(volumemeta.RowAddress{Volume: volume.ID}))
+		require.NoError(t, err)
+		require.True(t, isImpaired, "a moved copy is sought for %s", states)
+	}
+}
+
+// forgeBlocks returns the contents of data slots 0 to 5 at block. Their XOR, tags included, is a valid block of slot 0 that
+// starts with prefix. Slots 2 and 3 are equal, as are 4 and 5, so a birthday search over the two pairs matches the 32-bit hash.
+func forgeBlocks(prefix []byte, block int64) [][]byte {
+	newBlock := func(counter uint32) []byte {
+		return binary.LittleEndian.AppendUint32(make([]byte, 0, shard.BlockSize), counter)[:shard.BlockSize]
+	}
+	var seeds [6]uint64
+	for slot := range seeds {
+		seeds[slot] = shard.ComputeSeed(packedVolume, erasure.NewDataRole(slot))
+	}
+	sumHashes := func(payload []byte, slots ...int) (sum uint32) {
+		for _, slot := range slots {
+			sum ^= uint32(shard.ComputeDataTag(seeds[slot], block, nil, xxh3.Hash(payload)))
+		}
+		return sum
+	}
+	forged := newBlock(0)
+	copy(forged, prefix)
+	target, firstCounters := sumHashes(forged, 0, 1)^sumHashes(newBlock(0), 0), map[uint32]uint32{}
+	for counter := uint32(0); ; counter++ {
+		candidate := newBlock(counter)
+		firstCounters[sumHashes(candidate, 2, 3)] = counter
+		if first, exists := firstCounters[target^sumHashes(candidate, 4, 5)]; exists {
+			return [][]byte{newBlock(0), forged, newBlock(first), newBlock(first), candidate, candidate}
+		}
+	}
+}
+
+// appendForgery writes a valid 6+3 row of one object, and punches its first block, and its second block in punchedSlots.
+// The first parity of that second block then decodes, with a used slot count of 1, to the index of members after edit.
+func (volume *testVolume) appendForgery(members []testMember, edit func(index []byte), punchedSlots []int) {
+	block := volume.nextBlock + 1
+	_, forged := volume.encodeRow(members, block)
+	edit(forged)
+	carrier := []testMember{{"carrier", make([]byte, 12*testChunkSize-1000)}}
+	index, _ := volume.encodeRow(carrier, 0)
+	for slot, payload := range forgeBlocks(forged, block) {
+		copy(carrier[0].content[int64(slot)*index.Shape.GetChunkSize()+shard.BlockSize-index.Members[0].Offset:], payload)
+	}
+	volume.appendRow(carrier)
+	volume.punchBlock(block-1, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14)
+	volume.punchBlock(block, punchedSlots...)
+
+	row := pack.StoredRow{Sources: volume.shards, Block: block, Shape: shard.RowShape{ChunkBlocks: 1, UsedSlots: 1}}
+	decoded, _, err := row.ReadPrefix(volume.ctx, shardclient.New(volume.client), shard.BlockSize)
+	require.NoError(volume.t, err)
+	require.Equal(volume.t, forged, decoded[:len(forged)])
+}
+
+func TestForgedIndexInTornRowHasNoEffect(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
+	const formatOffset, chunkBlocksOffset = 20, 28
+	for editName, edit := range map[string]func([]byte){
+		"LongRow":       func(index []byte) { binary.LittleEndian.PutUint32(index[chunkBlocksOffset:], 100) },
+		"UnknownFormat": func(index []byte) { index[formatOffset]++ },
+		"OtherBytes":    func([]byte) {},
+	} {
+		for punchName, punchedSlots := range map[string][]int{
+			"SomeData": {0, 1, 2, 3},
+			"AllData":  {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11},
+		} {
+			t.Run(editName+"/"+punchName, func(t *testing.T) {
+				t.Parallel()
+				volume := newTestVolume(t, erasure.Separate, narrowProfile)
+				earlier, later := volume.newMembers(1, 100), volume.newMembers(2, 100)
+				extents := volume.appendRow(earlier)
+				// The forged copy of earlier is then the more redundant one.
+				volume.punchBlock(extents[0].Block, 12, 13)
+				volume.appendForgery([]testMember{{earlier[0].key, make([]byte, 100)}}, edit, punchedSlots)
+				volume.requireCopies(slices.Concat(earlier, later), append(extents, volume.appendRow(later)...))
+			})
+		}
+	}
 }

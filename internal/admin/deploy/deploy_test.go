@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/base/errkind"
+	"restripe/internal/base/keyring"
 	"restripe/internal/config"
 	"restripe/internal/rpc"
 )
@@ -158,4 +159,55 @@ func TestWriteFilesConfiguresOnlyGatewaysForHTTPS(t *testing.T) {
 		files = append(files, []string{node.S3CertificateFile, node.S3KeyFile, node.AccessLogFile})
 	}
 	require.ElementsMatch(t, [][]string{{"/etc/s3.pem", "/etc/s3.key", "/var/lib/restripe/access.jsonl"}, {"", "", ""}}, files)
+}
+
+func TestCommentStartsOnlyAtStartOfField(t *testing.T) {
+	hosts, err := ParseHosts("#a\nb disks=/mnt/d#1,/mnt/d#2 rack=r1 #two disks\nc\t# rack=r2")
+	require.NoError(t, err)
+	require.Len(t, hosts, 2)
+	require.Len(t, hosts[0].Disks, 2)
+	require.Equal(t, "r1", hosts[0].Rack)
+	require.Equal(t, Host{Name: "c"}, hosts[1])
+
+	_, err = ParseHosts("a#b")
+	require.ErrorContains(t, err, `invalid host "a#b"`)
+}
+
+func TestMasterKeyReachesOnlyGatewaysAndIsNeverReplaced(t *testing.T) {
+	directory := t.TempDir()
+	hosts, err := ParseHosts("a roles=gateway\nb roles=metadata,storage")
+	require.NoError(t, err)
+	writeFiles := func() error {
+		_, err := WriteFiles(directory, hosts, NewDefaultOptions())
+		return err
+	}
+	readKeys := func(path string) keyring.MasterKeys {
+		keys, err := keyring.ReadMasterKeys(path)
+		require.NoError(t, err)
+		return keys
+	}
+	adminPath := filepath.Join(directory, config.MasterKeyFileName)
+	gatewayPath := filepath.Join(directory, hostsSubdirectory, "a", config.MasterKeyFileName)
+	require.NoError(t, writeFiles())
+	first := readKeys(adminPath)
+	require.Len(t, first, 1)
+	require.Equal(t, first, readKeys(gatewayPath))
+	require.NoFileExists(t, filepath.Join(directory, hostsSubdirectory, "b", config.MasterKeyFileName))
+
+	added, err := config.AddMasterKey(adminPath)
+	require.NoError(t, err)
+	require.NoError(t, writeFiles())
+	require.Equal(t, append(first, added), readKeys(gatewayPath))
+
+	require.NoError(t, config.WriteMasterKeys(adminPath, first))
+	require.ErrorContains(t, writeFiles(), "lacks master key "+added.String())
+	require.NoError(t, os.Remove(adminPath))
+	require.ErrorContains(t, writeFiles(), "lacks master key "+first[0].String())
+	require.Len(t, readKeys(gatewayPath), 2)
+
+	// This is the directory of an earlier release.
+	require.NoError(t, os.Remove(gatewayPath))
+	require.NoError(t, writeFiles())
+	require.NoFileExists(t, adminPath)
+	require.NoFileExists(t, gatewayPath)
 }

@@ -40,3 +40,8 @@ func TestPrintConversion(t *testing.T) {
 	require.NotContains(t, output.String(), "measured")
 	require.NotContains(t, output.String(), "NaN")
 }
+
+func TestPlannedDurationHasNoFigureWithoutTransfers(t *testing.T) {
+	require.Contains(t, describePlannedDuration(&waveadmin.ConversionReport{}), "not estimated")
+	require.Contains(t, describePlannedDuration(&waveadmin.ConversionReport{DurationSeconds: 40}), "about 40")
+}

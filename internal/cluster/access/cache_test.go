@@ -2,6 +2,7 @@ package access
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -11,6 +12,7 @@ import (
 
 	"restripe/internal/base/clock"
 	"restripe/internal/base/errkind"
+	"restripe/internal/base/knownbug"
 )
 
 // memoryRoot holds each change to a key. Its version is their count.
@@ -93,4 +95,21 @@ func TestKeysFromBeforeASuspensionAreNotUsed(t *testing.T) {
 	require.NoError(t, err)
 	_, err = cache.GetKey(t.Context(), "revoked")
 	require.ErrorIs(t, err, errkind.NotFound)
+}
+
+func TestRevocationReachesAGatewayWithoutTheRoot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		root := &memoryRoot{changes: []Key{{AccessKey: "key"}}}
+		cache := &Cache{clock: clock.NewShared(), getChanges: root.getChanges}
+		_, err := cache.GetKey(t.Context(), "key")
+		require.NoError(t, err)
+		root.setState(true, Key{AccessKey: "key", IsRevoked: true})
+		go cache.PollKeys(t.Context())
+		time.Sleep(30 * time.Second)
+		var violation error
+		if _, err := cache.GetKey(t.Context(), "key"); err == nil {
+			violation = errors.New("the key works 30 s after its revocation")
+		}
+		knownbug.ExpectFailure(t, "K28", violation)
+	})
 }
