@@ -59,7 +59,9 @@ func openAdminClient(command *cobra.Command) (*admin.Client, error) {
 
 // setAdminAction adds --config and --timeout to command, and makes it run action with a client of that cluster.
 // If the command has a --wait flag that is set, only an explicit --timeout applies.
-func setAdminAction(command *cobra.Command, defaultTimeout time.Duration, action func(context.Context, *admin.Client) error) *cobra.Command {
+func setAdminAction(
+	command *cobra.Command, defaultTimeout time.Duration, action func(context.Context, *admin.Client) error,
+) *cobra.Command {
 	addConfigFlag(command)
 	usage := "time limit; 0 is none"
 	if command.Flags().Lookup("wait") != nil {
@@ -105,7 +107,10 @@ func newStatusCommand() *cobra.Command {
 }
 
 func newWaitCommand() *cobra.Command {
-	command := &cobra.Command{Use: "healthy", Short: "Wait until every volume and tablet is at full redundancy, and every node that is up is audited"}
+	command := &cobra.Command{
+		Use:   "healthy",
+		Short: "Wait until every volume and tablet is at full redundancy, and every node that is up is audited",
+	}
 	setAdminAction(command, 5*time.Minute, func(ctx context.Context, client *admin.Client) error {
 		outages, err := client.WaitForRedundancy(ctx)
 		if err == nil {
@@ -114,7 +119,8 @@ func newWaitCommand() *cobra.Command {
 			}
 		}
 		if len(outages) > 0 {
-			return printOnSuccess(command, "No repair or audit is pending.\nOutage: "+strings.Join(outages, "\nOutage: "), err)
+			return printOnSuccess(command,
+				"No repair or audit is pending.\nOutage: "+strings.Join(outages, "\nOutage: "), err)
 		}
 		return printOnSuccess(command, "The cluster is healthy.", err)
 	})
@@ -122,7 +128,8 @@ func newWaitCommand() *cobra.Command {
 }
 
 func newScrubCommand() *cobra.Command {
-	return newMaintenanceCommand("scrub", "Verify the checksums and parity of all volumes", "Scrub", (*admin.Client).Scrub)
+	return newMaintenanceCommand("scrub", "Verify the checksums and parity of all volumes", "Scrub",
+		(*admin.Client).Scrub)
 }
 
 func newGarbageCommand() *cobra.Command {
@@ -144,12 +151,16 @@ func newGarbageCommand() *cobra.Command {
 		}
 		return err
 	}
-	command = newMaintenanceCommand("gc", "Reclaim now what no reader needs, pack small objects and compact volumes", "Garbage collection", collectGarbage)
-	command.Flags().BoolVar(&skipsPacking, "no-pack", false, "copy nothing: leave packing, compaction and the deleted bytes in packed rows to the background")
+	command = newMaintenanceCommand("gc", "Reclaim now what no reader needs, pack small objects and compact volumes",
+		"Garbage collection", collectGarbage)
+	command.Flags().BoolVar(&skipsPacking, "no-pack", false,
+		"copy nothing: leave packing, compaction and the deleted bytes in packed rows to the background")
 	return command
 }
 
-func newMaintenanceCommand(name, description, taskName string, startTask func(*admin.Client, context.Context, bool) error) *cobra.Command {
+func newMaintenanceCommand(
+	name, description, taskName string, startTask func(*admin.Client, context.Context, bool) error,
+) *cobra.Command {
 	command := &cobra.Command{Use: name, Short: description}
 	shouldWait := command.Flags().Bool("wait", false, "return when it has finished")
 	return setAdminAction(command, requestTimeout, func(ctx context.Context, client *admin.Client) error {

@@ -36,9 +36,13 @@ func newBenchCommand() *cobra.Command {
 		newBenchRunCommand(), newBenchCheckCommand())
 }
 
-type batchAction func(ctx context.Context, client *workload.Client, live, deleted []workload.Object, options workload.BatchOptions) (*workload.BatchReport, error)
+type batchAction func(
+	ctx context.Context, client *workload.Client, live, deleted []workload.Object, options workload.BatchOptions,
+) (*workload.BatchReport, error)
 
-func loadDataSet(ctx context.Context, client *workload.Client, live, _ []workload.Object, options workload.BatchOptions) (*workload.BatchReport, error) {
+func loadDataSet(
+	ctx context.Context, client *workload.Client, live, _ []workload.Object, options workload.BatchOptions,
+) (*workload.BatchReport, error) {
 	if err := client.EnsureBucket(ctx); err != nil {
 		return nil, err
 	}
@@ -46,12 +50,16 @@ func loadDataSet(ctx context.Context, client *workload.Client, live, _ []workloa
 	return &report, err
 }
 
-func verifyDataSet(ctx context.Context, client *workload.Client, live, deleted []workload.Object, options workload.BatchOptions) (*workload.BatchReport, error) {
+func verifyDataSet(
+	ctx context.Context, client *workload.Client, live, deleted []workload.Object, options workload.BatchOptions,
+) (*workload.BatchReport, error) {
 	report, err := client.VerifyDataSet(ctx, live, deleted, options)
 	return &report, err
 }
 
-func deleteDataSet(ctx context.Context, client *workload.Client, _, deleted []workload.Object, options workload.BatchOptions) (*workload.BatchReport, error) {
+func deleteDataSet(
+	ctx context.Context, client *workload.Client, _, deleted []workload.Object, options workload.BatchOptions,
+) (*workload.BatchReport, error) {
 	if len(deleted) == 0 {
 		return nil, errors.New("no object is selected: pass a share such as --deleted 75% or --deleted 100%")
 	}
@@ -85,7 +93,8 @@ func newBatchCommand(name, description string, action batchAction) *cobra.Comman
 
 func newBenchCheckCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "check", Short: "Run skewed puts, gets and deletes, and check them for wrong answers and lost writes", Args: cobra.NoArgs,
+		Use: "check", Short: "Run skewed puts, gets and deletes, and check them for wrong answers and lost writes",
+		Args: cobra.NoArgs,
 	}
 	flags := command.Flags()
 	options := addBenchFlags(flags, 4, "number of concurrent requests per endpoint")
@@ -93,11 +102,14 @@ func newBenchCheckCommand() *cobra.Command {
 	duration := flags.Duration("duration", time.Minute, "duration of the traffic; SIGINT or SIGTERM ends it early")
 	traffic := workload.TrafficOptions{Seed: rand.Uint64(), HasWriteOnceKeys: true, ToleratesSilentGateways: true}
 	flags.IntVar(&traffic.KeyCount, "keys", 64, "number of keys that are overwritten and deleted")
-	flags.BoolVar(&traffic.HasVersionedKeys, "versioned", true, "also check versions and conditional puts, in the bucket BUCKET-versions")
-	flags.DurationVar(&traffic.RequestInterval, "interval", 0, "time between the starts of one worker's requests; 0 is no pause")
+	flags.BoolVar(&traffic.HasVersionedKeys, "versioned", true,
+		"also check versions and conditional puts, in the bucket BUCKET-versions")
+	flags.DurationVar(&traffic.RequestInterval, "interval", 0,
+		"time between the starts of one worker's requests; 0 is no pause")
 	flags.Var((*config.Size)(&traffic.MaxObjectSize), "max-size", "largest put; 0 allows the whole mix, up to 28MiB")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
-		if *duration <= 0 || traffic.KeyCount < 1 || traffic.KeyCount > maxCheckKeyCount || traffic.RequestInterval < 0 {
+		if *duration <= 0 || traffic.KeyCount < 1 || traffic.KeyCount > maxCheckKeyCount ||
+			traffic.RequestInterval < 0 {
 			return fmt.Errorf("--duration %s must be positive, --keys %d from 1 to %d, and --interval %s not negative",
 				*duration, traffic.KeyCount, maxCheckKeyCount, traffic.RequestInterval)
 		}
@@ -114,7 +126,9 @@ func newBenchCheckCommand() *cobra.Command {
 			return err
 		}
 		traffic.WorkerCount = options.batch.Concurrency * len(options.target.Endpoints)
-		finalReads := workload.BatchOptions{Concurrency: max(16, traffic.WorkerCount), RetryTimeout: options.batch.RetryTimeout}
+		finalReads := workload.BatchOptions{
+			Concurrency: max(16, traffic.WorkerCount), RetryTimeout: options.batch.RetryTimeout,
+		}
 		report, err := client.RunCheck(context.WithoutCancel(ctx), ctx.Done(), *duration, traffic, finalReads)
 		return cmp.Or(err, printReport(command, *options.isJSON, report, display.PrintCheck))
 	}

@@ -32,17 +32,23 @@ type benchFlags struct {
 
 func addBenchFlags(flags *pflag.FlagSet, defaultConcurrency int, concurrencyUsage string) *benchFlags {
 	options := &benchFlags{isJSON: addJSONFlag(flags)}
-	flags.StringSliceVar(&options.target.Endpoints, "endpoints", nil, "comma-separated `URLs`; the keys are $AWS_ACCESS_KEY_ID and $AWS_SECRET_ACCESS_KEY, and a private CA is $AWS_CA_BUNDLE")
-	flags.StringVar(&options.clusterPath, "cluster", "", "`DIR/cluster.json` of a local cluster, which has the keys and the default endpoints")
+	flags.StringSliceVar(&options.target.Endpoints, "endpoints", nil,
+		"comma-separated `URLs`; the keys are $AWS_ACCESS_KEY_ID and $AWS_SECRET_ACCESS_KEY, and a private CA is "+
+			"$AWS_CA_BUNDLE")
+	flags.StringVar(&options.clusterPath, "cluster", "",
+		"`DIR/cluster.json` of a local cluster, which has the keys and the default endpoints")
 	flags.StringVar(&options.target.Bucket, "bucket", "bench", "`name` of the bucket")
-	flags.IntVar(&options.target.BucketCount, "buckets", 1, "number of buckets; bucket n is named BUCKET-n, and has 1/n of the keys of the first")
-	flags.DurationVar(&options.target.RequestTimeout, "request-timeout", 30*time.Second, "time limit of a request, and of each further 16 MiB of its response")
+	flags.IntVar(&options.target.BucketCount, "buckets", 1,
+		"number of buckets; bucket n is named BUCKET-n, and has 1/n of the keys of the first")
+	flags.DurationVar(&options.target.RequestTimeout, "request-timeout", 30*time.Second,
+		"time limit of a request, and of each further 16 MiB of its response")
 	flags.BoolVar(&options.shouldSignPayload, "sign-payload", false, "sign the content of every upload with SHA-256")
 	flags.IntVar(&options.batch.Concurrency, "concurrency", defaultConcurrency, concurrencyUsage)
 
 	dataSet := &options.dataSet
 	dataSet.Sizes = workload.SizeMix{{Min: 1 << 20, Max: 1 << 20, Weight: 1}}
-	flags.Var(parsedValue[workload.SizeMix]{&dataSet.Sizes, workload.ParseSizeMix, "sizes"}, "size", "object size, or a mix of MIN[-MAX][:WEIGHT] such as 4KiB:90,64KiB-512KiB:9,1GiB")
+	flags.Var(parsedValue[workload.SizeMix]{&dataSet.Sizes, workload.ParseSizeMix, "sizes"}, "size",
+		"object size, or a mix of MIN[-MAX][:WEIGHT] such as 4KiB:90,64KiB-512KiB:9,1GiB")
 	flags.IntVar(&dataSet.Count, "count", 0, "number of objects in the data set")
 	flags.Var((*config.Size)(&dataSet.TotalSize), "total", "size of the data set, as an alternative to --count")
 	flags.StringVar(&dataSet.KeyPrefix, "prefix", "data/", "key `prefix` of the data set")
@@ -88,7 +94,8 @@ func (options *benchFlags) resolveTarget() error {
 		case len(target.Endpoints) == 0:
 			return errors.New("no S3 endpoint: pass --endpoints URL or --cluster DIR/cluster.json")
 		case target.AccessKey == "" || target.SecretKey == "":
-			return errors.New("no S3 keys: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or pass --cluster DIR/cluster.json")
+			return errors.New("no S3 keys: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or pass --cluster " +
+				"DIR/cluster.json")
 		}
 		return nil
 	}

@@ -25,9 +25,13 @@ const (
 )
 
 func newBenchRunCommand() *cobra.Command {
-	command := &cobra.Command{Use: "run", Short: "Measure throughput and latency, and verify every answer", Args: cobra.NoArgs}
+	command := &cobra.Command{
+		Use: "run", Short: "Measure throughput and latency, and verify every answer", Args: cobra.NoArgs,
+	}
 	flags := command.Flags()
-	options := addBenchFlags(flags, 32, fmt.Sprintf("number of concurrent requests; with --rate their limit, by default %d", defaultOpenLoopConcurrency))
+	options := addBenchFlags(flags, 32,
+		fmt.Sprintf("number of concurrent requests; with --rate their limit, by default %d",
+			defaultOpenLoopConcurrency))
 	options.addRetryFlag(flags, "how long a refused request of --read-back and --clean-up is repeated")
 	benchmark := addBenchmarkFlags(flags)
 	seriesPath := flags.String("series", "", "CSV `file` that receives one row per second and operation")
@@ -73,14 +77,20 @@ func newBenchRunCommand() *cobra.Command {
 func addBenchmarkFlags(flags *pflag.FlagSet) *workload.BenchmarkOptions {
 	benchmark := &workload.BenchmarkOptions{RangeThreshold: 64 << 20, RangeSize: 1 << 20}
 	benchmark.Operations, _ = workload.ParseOperationMix("get") // The text is valid.
-	flags.Var(parsedValue[workload.OperationMix]{&benchmark.Operations, workload.ParseOperationMix, "operations"}, "mix", "operations and their weights, such as get:80,list:10,put:8,delete:2")
-	flags.DurationVar(&benchmark.Duration, "duration", 30*time.Second, "duration of the measurement; SIGINT or SIGTERM ends it early")
-	flags.Int64Var(&benchmark.MaxRequestCount, "requests", 0, "number of requests that ends the measurement early; 0 is no limit")
+	flags.Var(parsedValue[workload.OperationMix]{&benchmark.Operations, workload.ParseOperationMix, "operations"},
+		"mix", "operations and their weights, such as get:80,list:10,put:8,delete:2")
+	flags.DurationVar(&benchmark.Duration, "duration", 30*time.Second,
+		"duration of the measurement; SIGINT or SIGTERM ends it early")
+	flags.Int64Var(&benchmark.MaxRequestCount, "requests", 0,
+		"number of requests that ends the measurement early; 0 is no limit")
 	flags.Float64Var(&benchmark.Rate, "rate", 0, "mean arrivals per second of an open loop; 0 is a closed loop")
-	flags.Float64Var(&benchmark.ZipfExponent, "zipf", 0.99, "Zipf `exponent` of the keys of gets and listings; 0 is uniform")
-	flags.Var(parsedValue[workload.SizeMix]{&benchmark.PutSizes, workload.ParseSizeMix, "sizes"}, "put-size", "sizes of puts (default --size)")
+	flags.Float64Var(&benchmark.ZipfExponent, "zipf", 0.99,
+		"Zipf `exponent` of the keys of gets and listings; 0 is uniform")
+	flags.Var(parsedValue[workload.SizeMix]{&benchmark.PutSizes, workload.ParseSizeMix, "sizes"}, "put-size",
+		"sizes of puts (default --size)")
 	flags.IntVar(&benchmark.ListKeyCount, "list-keys", 10, "number of keys that a listing asks for")
-	flags.Var((*config.Size)(&benchmark.RangeThreshold), "range-above", "object size above which a get reads a random range")
+	flags.Var((*config.Size)(&benchmark.RangeThreshold), "range-above",
+		"object size above which a get reads a random range")
 	flags.Var((*config.Size)(&benchmark.RangeSize), "range-size", "length of that range")
 	flags.BoolVar(&benchmark.ShouldReadBack, "read-back", true, "verify all puts and deletes after the measurement")
 	flags.BoolVar(&benchmark.ShouldCleanUp, "clean-up", true, "delete the objects of the puts at the end")
@@ -103,7 +113,8 @@ func completeBenchmarkOptions(benchmark *workload.BenchmarkOptions, options *ben
 	case benchmark.RangeSize == 0:
 		return errors.New("--range-size must be positive")
 	}
-	benchmark.Concurrency, benchmark.RetryTimeout, benchmark.Sizes = options.batch.Concurrency, options.batch.RetryTimeout, options.dataSet.Sizes
+	benchmark.Concurrency, benchmark.RetryTimeout, benchmark.Sizes = options.batch.Concurrency,
+		options.batch.RetryTimeout, options.dataSet.Sizes
 	benchmark.KeyPrefix = options.dataSet.KeyPrefix
 	if benchmark.PutSizes == nil {
 		benchmark.PutSizes = benchmark.Sizes

@@ -18,9 +18,12 @@ const removedNodeExitCode = 3
 
 // RunCommand runs the command in arguments and returns the exit code. A failure is one line on stderr.
 func RunCommand(ctx context.Context, arguments []string, stdout, stderr io.Writer) int {
-	root := newCommandGroup("restripe", "An S3 object store that converts stored data between erasure code profiles in place",
-		newDemoCommand(), newDevCommand(), newServerCommand(), newDeployCommand(), newInitCommand(), newKeyCommand(), newNodeCommand(), newObjectCommand(), newMetadataCommand(),
-		newConvertCommand(), newStatusCommand(), newSettingsCommand(), newWaitCommand(), newScrubCommand(), newGarbageCommand(), newBenchCommand())
+	root := newCommandGroup("restripe", "An S3 object store that converts stored data between erasure code profiles "+
+		"in place",
+		newDemoCommand(), newDevCommand(), newServerCommand(), newDeployCommand(), newInitCommand(), newKeyCommand(),
+		newNodeCommand(), newObjectCommand(), newMetadataCommand(),
+		newConvertCommand(), newStatusCommand(), newSettingsCommand(), newWaitCommand(), newScrubCommand(),
+		newGarbageCommand(), newBenchCommand())
 	root.AddCommand(newCohortCommand(), newAdviseCommand())
 	root.AddCommand(newUsageCommand(), newCustomerCommand(), newImportCommand(), newEncryptionCommand())
 	root.AddCommand(newDashboardCommand(), newFormatCommand(), newVersionCommand())
@@ -58,7 +61,9 @@ func newCommandGroup(name, description string, subcommands ...*cobra.Command) *c
 }
 
 // printReport prints report with printText, or as one JSON document.
-func printReport[Report any](command *cobra.Command, isJSON bool, report Report, printText func(io.Writer, Report)) error {
+func printReport[Report any](
+	command *cobra.Command, isJSON bool, report Report, printText func(io.Writer, Report),
+) error {
 	if !isJSON {
 		printText(command.OutOrStdout(), report)
 		return nil

@@ -20,11 +20,14 @@ import (
 )
 
 func newCohortCommand() *cobra.Command {
-	return newCommandGroup("cohort", "List cohorts and import their failure data", newCohortListCommand(), newCohortImportCommand())
+	return newCommandGroup("cohort", "List cohorts and import their failure data", newCohortListCommand(),
+		newCohortImportCommand())
 }
 
 func newCohortListCommand() *cobra.Command {
-	command := &cobra.Command{Use: "list", Short: "Show each cohort's nodes, age, policy, bytes by profile and failure rate"}
+	command := &cobra.Command{
+		Use: "list", Short: "Show each cohort's nodes, age, policy, bytes by profile and failure rate",
+	}
 	isJSON := addJSONFlag(command.Flags())
 	return setAdminAction(command, requestTimeout, func(ctx context.Context, client *admin.Client) error {
 		cohorts, err := client.ListCohorts(ctx, nil)
@@ -36,7 +39,9 @@ func newCohortListCommand() *cobra.Command {
 }
 
 func newAdviseCommand() *cobra.Command {
-	command := &cobra.Command{Use: "advise", Short: "Recommend the cheapest profile that meets the durability target for each cohort"}
+	command := &cobra.Command{
+		Use: "advise", Short: "Recommend the cheapest profile that meets the durability target for each cohort",
+	}
 	flags := command.Flags()
 	names := flags.StringArray("cohort", nil, "`name` of a cohort to advise; may be repeated (default all)")
 	shouldApply := flags.Bool("apply", false, "start the recommended conversions")
@@ -72,13 +77,16 @@ type importFlags struct {
 
 func newCohortImportCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "import --model MODEL=COHORT PATH...",
-		Short: "Import failure data in the layout of Backblaze's Drive Stats from CSV files, directories or .zip archives",
+		Use: "import --model MODEL=COHORT PATH...",
+		Short: "Import failure data in the layout of Backblaze's Drive Stats from CSV files, directories or .zip " +
+			"archives",
 	}
 	var options importFlags
 	flags := command.Flags()
-	flags.StringArrayVar(&options.mappings, "model", nil, "`MODEL=COHORT`: the rows of this drive model describe this cohort; may be repeated")
-	flags.Var(parsedValue[drivestats.DateOrder]{&options.dateOrder, drivestats.ParseDateOrder, "order"}, "date-order", "dmy or mdy, for dates such as 01/02/2024")
+	flags.StringArrayVar(&options.mappings, "model", nil,
+		"`MODEL=COHORT`: the rows of this drive model describe this cohort; may be repeated")
+	flags.Var(parsedValue[drivestats.DateOrder]{&options.dateOrder, drivestats.ParseDateOrder, "order"}, "date-order",
+		"dmy or mdy, for dates such as 01/02/2024")
 	flags.BoolVar(&options.shouldReplace, "replace", false, "delete what has been imported for these cohorts before")
 	setAdminAction(command, 0, func(ctx context.Context, client *admin.Client) error {
 		return options.runImport(ctx, command, client)
@@ -97,7 +105,8 @@ func (options *importFlags) parseMappings() (map[string][]string, error) {
 	models := map[string][]string{}
 	for _, mapping := range options.mappings {
 		model, cohort, _ := strings.Cut(mapping, "=")
-		if model, cohort = drivestats.NormalizeModel(model), strings.TrimSpace(cohort); model == "" || cohort == "" {
+		model, cohort = drivestats.NormalizeModel(model), strings.TrimSpace(cohort)
+		if model == "" || cohort == "" {
 			return nil, fmt.Errorf("invalid --model %q: expected MODEL=COHORT, such as ST4000DM000=c0", mapping)
 		}
 		models[cohort] = append(models[cohort], model)
@@ -117,7 +126,8 @@ func (options *importFlags) runImport(ctx context.Context, command *cobra.Comman
 	if err != nil {
 		return err
 	}
-	collector := drivestats.NewCollector(slices.Concat(slices.Collect(maps.Values(models))...), options.dateOrder, durability.GetDay(now))
+	collector := drivestats.NewCollector(slices.Concat(slices.Collect(maps.Values(models))...), options.dateOrder,
+		durability.GetDay(now))
 	for _, path := range command.Flags().Args() {
 		if err := collector.ReadPath(ctx, path); err != nil {
 			return err
@@ -140,7 +150,8 @@ func (options *importFlags) runImport(ctx context.Context, command *cobra.Comman
 		fmt.Fprintf(command.ErrOrStderr(), "Ignored %q, which is not CSV with the required columns.\n", path)
 	}
 	if similar := collector.ListSimilarModels(); len(similar) > 0 {
-		fmt.Fprintf(command.ErrOrStderr(), "Ignored the rows of the similar models %q. To count one, add a --model for it.\n", similar)
+		fmt.Fprintf(command.ErrOrStderr(),
+			"Ignored the rows of the similar models %q. To count one, add a --model for it.\n", similar)
 	}
 	return nil
 }

@@ -41,9 +41,11 @@ func selectFlagCompletion(flag *pflag.Flag) cobra.CompletionFunc {
 	case valueName == "profile":
 		return completeProfile
 	case valueName == "basis":
-		return cobra.FixedCompletions([]string{string(erasure.Nested), string(erasure.Separate)}, cobra.ShellCompDirectiveNoFileComp)
+		return cobra.FixedCompletions([]string{string(erasure.Nested), string(erasure.Separate)},
+			cobra.ShellCompDirectiveNoFileComp)
 	case flag.Name == "rights":
-		return cobra.FixedCompletions(append(access.AllRights.ListNames(), "all", "none"), cobra.ShellCompDirectiveNoFileComp)
+		return cobra.FixedCompletions(append(access.AllRights.ListNames(), "all", "none"),
+			cobra.ShellCompDirectiveNoFileComp)
 	case flag.Name == "cohort":
 		return newNodeCompletion(func(node statusadmin.NodeStatus) string { return node.Cohort })
 	case flag.Name == "rack":

@@ -30,17 +30,25 @@ func newConvertCommand() *cobra.Command {
 	flags.Var(newProfileValue(&options.request.Profile), "to", "new profile, such as 12+3 or 12-of-15")
 	flags.BoolVar(&options.isAllSelected, "all", false, "convert all cohorts")
 	flags.StringArrayVar(&options.request.Cohorts, "cohort", nil, "`name` of a cohort to convert; may be repeated")
-	flags.BoolVar(&options.isDryRun, "dry-run", false, "print the cost and change nothing; fail if the conversion does not fit")
-	flags.BoolVar(&options.shouldWait, "wait", false, "return when every selected volume is converted and its old parity is deleted")
-	flags.BoolVar(&options.request.Verify, "verify", false, "scrub each volume before its old parity is deleted; reads all stored bytes")
-	// Re-encoding gains nothing: it reads all data, so it is off except to measure the baseline of journal/parity-basis.md.
-	flags.BoolVar(&options.request.Reencode, "reencode", false, "compute all parity from the data; a slower baseline for benchmarks")
+	flags.BoolVar(&options.isDryRun, "dry-run", false,
+		"print the cost and change nothing; fail if the conversion does not fit")
+	flags.BoolVar(&options.shouldWait, "wait", false,
+		"return when every selected volume is converted and its old parity is deleted")
+	flags.BoolVar(&options.request.Verify, "verify", false,
+		"scrub each volume before its old parity is deleted; reads all stored bytes")
+	// Re-encoding gains nothing: it reads all data, so it is off except to measure the baseline of
+	// journal/parity-basis.md.
+	flags.BoolVar(&options.request.Reencode, "reencode", false,
+		"compute all parity from the data; a slower baseline for benchmarks")
 	isJSON := addJSONFlag(flags)
 	command.PreRunE = func(*cobra.Command, []string) error { return options.validate() }
 	command.AddCommand(
-		newConversionControlCommand("pause", "Pause all conversions, with or without a wave", "Conversion paused.", (*admin.Client).PauseConversion),
-		newConversionControlCommand("resume", "Resume paused conversions", "Conversion resumed.", (*admin.Client).ResumeConversion),
-		newConversionControlCommand("cancel", "Cancel the current wave", "Conversion cancelled.", (*admin.Client).CancelConversion),
+		newConversionControlCommand("pause", "Pause all conversions, with or without a wave", "Conversion paused.",
+			(*admin.Client).PauseConversion),
+		newConversionControlCommand("resume", "Resume paused conversions", "Conversion resumed.",
+			(*admin.Client).ResumeConversion),
+		newConversionControlCommand("cancel", "Cancel the current wave", "Conversion cancelled.",
+			(*admin.Client).CancelConversion),
 		newConversionStatusCommand(),
 		newConversionHistoryCommand(),
 	)
@@ -66,7 +74,9 @@ func (options *convertFlags) validate() error {
 	return nil
 }
 
-func (options *convertFlags) runConversion(ctx context.Context, command *cobra.Command, client *admin.Client) (*waveadmin.ConversionReport, error) {
+func (options *convertFlags) runConversion(
+	ctx context.Context, command *cobra.Command, client *admin.Client,
+) (*waveadmin.ConversionReport, error) {
 	if options.isDryRun {
 		report, err := client.PlanConversionWithBounds(ctx, options.request)
 		if err == nil && len(report.SpaceShortfalls) > 0 {
@@ -81,9 +91,12 @@ func (options *convertFlags) runConversion(ctx context.Context, command *cobra.C
 	return display.WaitWithProgress(ctx, command.ErrOrStderr(), client, report)
 }
 
-func newConversionControlCommand(name, description, message string, control func(*admin.Client, context.Context, ...string) error) *cobra.Command {
+func newConversionControlCommand(
+	name, description, message string, control func(*admin.Client, context.Context, ...string) error,
+) *cobra.Command {
 	command := &cobra.Command{Use: name, Short: description}
-	cohorts := command.Flags().StringArray("cohort", nil, "`name` of a cohort to "+name+"; may be repeated (default all)")
+	cohorts := command.Flags().StringArray("cohort", nil,
+		"`name` of a cohort to "+name+"; may be repeated (default all)")
 	return setAdminAction(command, requestTimeout, func(ctx context.Context, client *admin.Client) error {
 		err := control(client, ctx, *cohorts...)
 		if errors.Is(err, waveadmin.ErrBatchesInFlight) {

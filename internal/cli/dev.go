@@ -45,7 +45,8 @@ func newDemoCommand() *cobra.Command {
 }
 
 func newDevCommand() *cobra.Command {
-	return newCommandGroup("dev", "Run a cluster on this machine, with one process per node", newDevUpCommand(), newDevStartNodeCommand(), newDevDownCommand())
+	return newCommandGroup("dev", "Run a cluster on this machine, with one process per node", newDevUpCommand(),
+		newDevStartNodeCommand(), newDevDownCommand())
 }
 
 // newClusterFlags binds flags to options, whose current values become the defaults.
@@ -55,12 +56,17 @@ func newClusterFlags(options *devcluster.Options) *pflag.FlagSet {
 	flags.IntVar(&options.RackCount, "racks", options.RackCount, "number of racks")
 	flags.IntVar(&options.CohortCount, "cohorts", options.CohortCount, "number of cohorts")
 	flags.IntVar(&options.GatewayCount, "gateways", options.GatewayCount, "number of nodes that serve S3")
-	flags.IntVar(&options.BasePort, "base-port", options.BasePort, "port of the first gateway; the other gateways and one port per node follow")
-	flags.StringVar(&options.S3Domain, "s3-domain", options.S3Domain, "`domain` under which the gateways serve a host name BUCKET.DOMAIN as that bucket")
+	flags.IntVar(&options.BasePort, "base-port", options.BasePort,
+		"port of the first gateway; the other gateways and one port per node follow")
+	flags.StringVar(&options.S3Domain, "s3-domain", options.S3Domain,
+		"`domain` under which the gateways serve a host name BUCKET.DOMAIN as that bucket")
 	flags.Var(&options.LinkBandwidth, "link-bandwidth", "link speed of each node, to which the caps refer")
-	flags.Var(&options.NodeCapacity, "node-capacity", "limit on each node's shard files; 0 is the size of the file system")
-	flags.Var(&options.ReadCacheSize, "read-cache-size", "memory of each gateway for packed objects that are read repeatedly")
-	flags.BoolVar(&options.HasTLS, "tls", options.HasTLS, "serve S3 over HTTPS, with a certificate authority that cluster.json names as ca_file")
+	flags.Var(&options.NodeCapacity, "node-capacity",
+		"limit on each node's shard files; 0 is the size of the file system")
+	flags.Var(&options.ReadCacheSize, "read-cache-size",
+		"memory of each gateway for packed objects that are read repeatedly")
+	flags.BoolVar(&options.HasTLS, "tls", options.HasTLS,
+		"serve S3 over HTTPS, with a certificate authority that cluster.json names as ca_file")
 	addSettingsFlags(flags, &options.Settings)
 	return flags
 }
@@ -77,7 +83,9 @@ func applyPassedOptions(options *devcluster.Options, passedFlags *pflag.FlagSet)
 }
 
 func newDevUpCommand() *cobra.Command {
-	command := &cobra.Command{Use: "up --dir DIR", Short: "Create a local cluster, or resume the one in DIR", Args: cobra.NoArgs}
+	command := &cobra.Command{
+		Use: "up --dir DIR", Short: "Create a local cluster, or resume the one in DIR", Args: cobra.NoArgs,
+	}
 	directory := addDirectoryFlag(command, clusterDirectoryUsage)
 	isDetached := command.Flags().Bool("detach", false, "return when S3 accepts writes, and leave the nodes running")
 	timeout := command.Flags().Duration("timeout", startTimeout, "time limit of the start; 0 is none")
@@ -114,7 +122,8 @@ func printConnectionDetails(command *cobra.Command, cluster *devcluster.Cluster)
 	if err != nil {
 		return err
 	}
-	fmt.Fprintf(command.OutOrStdout(), "%d nodes are running.\nS3 endpoints:   %s\nS3 keys:        in %s\nAdmin commands: export %s=%s\n",
+	fmt.Fprintf(command.OutOrStdout(), "%d nodes are running.\nS3 endpoints:   %s\nS3 keys:        in %s\nAdmin "+
+		"commands: export %s=%s\n",
 		len(manifest.Nodes), strings.Join(manifest.S3Endpoints, " "),
 		filepath.Join(filepath.Dir(manifest.AdminConfig), "cluster.json"), configVariable, manifest.AdminConfig)
 	if manifest.CAFile != "" {
@@ -147,7 +156,8 @@ func runInForeground(command *cobra.Command, cluster *devcluster.Cluster) error 
 }
 
 func stopCluster(ctx context.Context, command *cobra.Command, cluster *devcluster.Cluster) error {
-	return printOnSuccess(command, "The cluster is stopped. Its data is kept.", runWithTimeout(ctx, startTimeout, cluster.StopCluster))
+	return printOnSuccess(command, "The cluster is stopped. Its data is kept.",
+		runWithTimeout(ctx, startTimeout, cluster.StopCluster))
 }
 
 func openCluster(directory string) (*devcluster.Cluster, error) {
@@ -170,7 +180,9 @@ func newDevStartNodeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		err = runWithTimeout(command.Context(), startTimeout, func(ctx context.Context) error { return cluster.StartNodes(ctx, names...) })
+		err = runWithTimeout(command.Context(), startTimeout, func(ctx context.Context) error {
+			return cluster.StartNodes(ctx, names...)
+		})
 		return printOnSuccess(command, "Running: "+strings.Join(names, " "), err)
 	}
 	return command

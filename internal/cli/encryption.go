@@ -80,7 +80,8 @@ func newMasterKeyCommand() *cobra.Command {
 	return setAdminAction(command, requestTimeout, func(ctx context.Context, client *admin.Client) error {
 		key, err := client.AddMasterKey(ctx, *isKeyLost)
 		return printOnSuccess(command, fmt.Sprintf("Added master key %s to %s.\n"+
-			"Copy that file to a safe location outside the cluster and to every gateway. Then run restripe encryption activate.",
+			"Copy that file to a safe location outside the cluster and to every gateway. Then run restripe "+
+			"encryption activate.",
 			key.Fingerprint, client.GetMasterKeyFile()), err)
 	})
 }
@@ -93,7 +94,8 @@ func newActivateCommand() *cobra.Command {
 	command.Flags().BoolVar(&risks.MaySkipGateways, "skip-unreachable-gateways", false,
 		"activate although a gateway does not answer; it serves nothing until it has the key")
 	command.Flags().BoolVar(&risks.MayLoseKeys, "master-key-is-lost", false,
-		"activate without the current master key; existing S3 secrets and encrypted objects stay unusable until it is found")
+		"activate without the current master key; existing S3 secrets and encrypted objects stay unusable until it "+
+			"is found")
 	return setKeyAction(command, display.PrintEncryption, func(
 		ctx context.Context, client *admin.Client,
 	) (keyadmin.EncryptionStatus, error) {

@@ -25,11 +25,13 @@ func newKeyCommand() *cobra.Command {
 
 // addGrantFlags binds --bucket, --prefix and --rights to grant, whose current values become the defaults.
 func addGrantFlags(command *cobra.Command, grant *access.Grant) {
-	command.Flags().StringVar(&grant.Bucket, "bucket", grant.Bucket, "bucket `name`, or * for each bucket of the customer that has no grant of its own")
-	command.Flags().Func("prefix", "grant the rights only on the object keys that begin with this `text`", func(text string) error {
-		grant.Prefix = text
-		return access.ValidatePrefix(text)
-	})
+	command.Flags().StringVar(&grant.Bucket, "bucket", grant.Bucket,
+		"bucket `name`, or * for each bucket of the customer that has no grant of its own")
+	command.Flags().Func("prefix", "grant the rights only on the object keys that begin with this `text`",
+		func(text string) error {
+			grant.Prefix = text
+			return access.ValidatePrefix(text)
+		})
 	command.Flags().Var(&grant.Rights, "rights", "all, none, or a comma-separated list of "+access.AllRights.String())
 	command.PreRunE = func(*cobra.Command, []string) error {
 		if grant.Bucket == access.AllBuckets || grant.Bucket == "" && !command.Flags().Changed("bucket") {
@@ -41,7 +43,8 @@ func addGrantFlags(command *cobra.Command, grant *access.Grant) {
 
 // setKeyAction makes command print the report that action returns.
 func setKeyAction[Report any](
-	command *cobra.Command, printText func(io.Writer, Report), action func(context.Context, *admin.Client) (Report, error),
+	command *cobra.Command, printText func(io.Writer, Report),
+	action func(context.Context, *admin.Client) (Report, error),
 ) *cobra.Command {
 	isJSON := addJSONFlag(command.Flags())
 	return setAdminAction(command, requestTimeout, func(ctx context.Context, client *admin.Client) error {
@@ -60,7 +63,8 @@ func requireAccessKey(command *cobra.Command, arguments []string) error {
 	return nil
 }
 
-// restrictOutputFile makes a file to which the output is redirected unreadable for other users, before it gets a secret.
+// restrictOutputFile makes a file to which the output is redirected unreadable for other users, before it gets a
+// secret.
 func restrictOutputFile(command *cobra.Command) {
 	file, isFile := command.OutOrStdout().(*os.File)
 	if !isFile {
@@ -80,17 +84,21 @@ func printKeyPair(output io.Writer, accessKey, secretKey string) {
 // addKeyFlags returns the request that the flags of a new key fill.
 func addKeyFlags(command *cobra.Command) *customeradmin.KeyRequest {
 	request := &customeradmin.KeyRequest{
-		Grant: access.Grant{Bucket: access.AllBuckets, Rights: access.AllRights &^ (access.BypassGovernance | access.Import)},
+		Grant: access.Grant{
+			Bucket: access.AllBuckets, Rights: access.AllRights &^ (access.BypassGovernance | access.Import),
+		},
 	}
 	flags := command.Flags()
-	flags.StringVar(&request.Customer, "customer", "", "`name` of the customer, who owns the buckets that the key creates")
-	flags.Func("expires", "`duration` after which the key stops working, such as 720h (default: never)", func(text string) (err error) {
-		request.Lifetime, err = time.ParseDuration(text)
-		if err != nil || request.Lifetime <= 0 {
-			return errors.New("expected a positive duration, such as 720h")
-		}
-		return nil
-	})
+	flags.StringVar(&request.Customer, "customer", "",
+		"`name` of the customer, who owns the buckets that the key creates")
+	flags.Func("expires", "`duration` after which the key stops working, such as 720h (default: never)",
+		func(text string) (err error) {
+			request.Lifetime, err = time.ParseDuration(text)
+			if err != nil || request.Lifetime <= 0 {
+				return errors.New("expected a positive duration, such as 720h")
+			}
+			return nil
+		})
 	addGrantFlags(command, &request.Grant)
 	return request
 }
@@ -101,7 +109,9 @@ func newKeyCreateCommand() *cobra.Command {
 	printText := func(output io.Writer, key customeradmin.KeyReport) {
 		printKeyPair(output, key.AccessKey, key.SecretKey)
 	}
-	return setKeyAction(command, printText, func(ctx context.Context, client *admin.Client) (customeradmin.KeyReport, error) {
+	return setKeyAction(command, printText, func(
+		ctx context.Context, client *admin.Client,
+	) (customeradmin.KeyReport, error) {
 		if err := config.ValidateName("--customer", request.Customer); err != nil {
 			return customeradmin.KeyReport{}, err
 		}
@@ -115,10 +125,13 @@ func newKeyCreateCommand() *cobra.Command {
 
 func newKeyImportCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "import --customer NAME", Short: "Store the existing key in " + accessKeyVariable + " and " + secretKeyVariable,
+		Use:   "import --customer NAME",
+		Short: "Store the existing key in " + accessKeyVariable + " and " + secretKeyVariable,
 	}
 	request := addKeyFlags(command)
-	return setKeyAction(command, display.PrintKey, func(ctx context.Context, client *admin.Client) (customeradmin.KeyReport, error) {
+	return setKeyAction(command, display.PrintKey, func(
+		ctx context.Context, client *admin.Client,
+	) (customeradmin.KeyReport, error) {
 		if err := config.ValidateName("--customer", request.Customer); err != nil {
 			return customeradmin.KeyReport{}, err
 		}
@@ -133,25 +146,36 @@ func newKeyImportCommand() *cobra.Command {
 func newKeyListCommand() *cobra.Command {
 	command := &cobra.Command{Use: "list", Short: "List keys and their grants, without secrets"}
 	customer := command.Flags().String("customer", "", "list only the keys of the customer with this `name`")
-	return setKeyAction(command, display.PrintKeys, func(ctx context.Context, client *admin.Client) ([]customeradmin.KeyReport, error) {
+	return setKeyAction(command, display.PrintKeys, func(
+		ctx context.Context, client *admin.Client,
+	) ([]customeradmin.KeyReport, error) {
 		return client.ListKeys(ctx, *customer)
 	})
 }
 
 func newKeyGrantCommand() *cobra.Command {
-	command := &cobra.Command{Use: "grant ACCESS_KEY --bucket NAME --rights RIGHTS", Short: "Replace the rights of a key on a bucket, or on a prefix in it"}
+	command := &cobra.Command{
+		Use:   "grant ACCESS_KEY --bucket NAME --rights RIGHTS",
+		Short: "Replace the rights of a key on a bucket, or on a prefix in it",
+	}
 	var grant access.Grant
 	addGrantFlags(command, &grant)
 	_, _ = command.MarkFlagRequired("bucket"), command.MarkFlagRequired("rights")
-	setKeyAction(command, display.PrintKey, func(ctx context.Context, client *admin.Client) (customeradmin.KeyReport, error) {
+	setKeyAction(command, display.PrintKey, func(
+		ctx context.Context, client *admin.Client,
+	) (customeradmin.KeyReport, error) {
 		return client.SetGrant(ctx, command.Flags().Arg(0), grant)
 	}).Args = requireAccessKey
 	return command
 }
 
 func newKeyRevokeCommand() *cobra.Command {
-	command := &cobra.Command{Use: "revoke ACCESS_KEY", Short: "Disable a key permanently. Its customer keeps its buckets"}
-	setKeyAction(command, display.PrintKey, func(ctx context.Context, client *admin.Client) (customeradmin.KeyReport, error) {
+	command := &cobra.Command{
+		Use: "revoke ACCESS_KEY", Short: "Disable a key permanently. Its customer keeps its buckets",
+	}
+	setKeyAction(command, display.PrintKey, func(
+		ctx context.Context, client *admin.Client,
+	) (customeradmin.KeyReport, error) {
 		return client.RevokeKey(ctx, command.Flags().Arg(0))
 	}).Args = requireAccessKey
 	return command

@@ -14,7 +14,9 @@ import (
 const declarationRisk = "acknowledged writes can be lost if a running server has an old copy of its disk"
 
 func newDeclareLostCommand() *cobra.Command {
-	command := &cobra.Command{Use: "declare-lost ADDRESS...", Short: "Let a cluster start without metadata servers that are absent"}
+	command := &cobra.Command{
+		Use: "declare-lost ADDRESS...", Short: "Let a cluster start without metadata servers that are absent",
+	}
 	var declaration tablet.LossDeclaration
 	isRiskAccepted := command.Flags().Bool("risk-losing-writes", false, "required: accept that "+declarationRisk)
 	isJSON := addJSONFlag(command.Flags())

@@ -40,7 +40,10 @@ func newBackupCommand() *cobra.Command {
 }
 
 func newVerifyBackupCommand() *cobra.Command {
-	command := &cobra.Command{Use: "verify DIRECTORY", Short: "Check that a backup is complete and intact. It needs no cluster", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{
+		Use: "verify DIRECTORY", Short: "Check that a backup is complete and intact. It needs no cluster",
+		Args: cobra.ExactArgs(1),
+	}
 	isJSON := addJSONFlag(command.Flags())
 	addConfigFlag(command)
 	command.Flags().String("master-key-file", "",
@@ -75,8 +78,12 @@ func verifyMasterKey(command *cobra.Command, manifest *backup.Manifest) error {
 }
 
 func newRestoreCommand() *cobra.Command {
-	command := &cobra.Command{Use: "restore DIRECTORY", Short: "Restore a backup onto empty metadata servers, and quarantine all existing shard files"}
-	maxMissingCount := command.Flags().Int("max-missing-nodes", metadata.NewDefaultSettings().Code.ParitySlots, "number of the backup's storage nodes that need not answer")
+	command := &cobra.Command{
+		Use:   "restore DIRECTORY",
+		Short: "Restore a backup onto empty metadata servers, and quarantine all existing shard files",
+	}
+	maxMissingCount := command.Flags().Int("max-missing-nodes", metadata.NewDefaultSettings().Code.ParitySlots,
+		"number of the backup's storage nodes that need not answer")
 	mayLoseWrites := command.Flags().Bool("risk-losing-writes", false,
 		"restore although former metadata servers and gateways that do not answer could keep serving")
 	skipsKeyCheck := addMasterKeyCheckFlag(command)
@@ -96,12 +103,17 @@ func newRestoreCommand() *cobra.Command {
 }
 
 func newReleaseCommand() *cobra.Command {
-	command := &cobra.Command{Use: "release-quarantine --delete-newer-data", Short: "End the quarantine of a restore, which deletes the data that the backup does not list"}
+	command := &cobra.Command{
+		Use:   "release-quarantine --delete-newer-data",
+		Short: "End the quarantine of a restore, which deletes the data that the backup does not list",
+	}
 	isConfirmed := command.Flags().Bool("delete-newer-data", false, "confirm that no newer backup will be restored")
-	isForced := command.Flags().Bool("abandon-unreadable", false, "release even if unreadable objects may need shard files that the restore has not seen")
+	isForced := command.Flags().Bool("abandon-unreadable", false,
+		"release even if unreadable objects may need shard files that the restore has not seen")
 	return setAdminAction(command, 0, func(ctx context.Context, client *admin.Client) error {
 		if !*isConfirmed {
-			return errors.New("the release deletes for good all data that was written between the backup and the restore: pass --delete-newer-data")
+			return errors.New("the release deletes for good all data that was written between the backup and the " +
+				"restore: pass --delete-newer-data")
 		}
 		release := client.ReleaseQuarantine
 		if *isForced {

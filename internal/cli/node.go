@@ -21,20 +21,27 @@ const rebalanceTimeout = 5 * time.Minute
 
 func newNodeCommand() *cobra.Command {
 	return newCommandGroup("node", "List, drain, remove and rebalance nodes, and prepare them for a stop",
-		newNodeListCommand(), newConfirmCommand(), newDrainCommand(), newRemoveCommand(), newRebalanceCommand(), newSafeToStopCommand(), newDeclareLostCommand(), newProfileCommand(),
-		newCommandGroup("maintenance", "Take nodes out of service for a limited time", newMaintenanceStartCommand(), newMaintenanceEndCommand()))
+		newNodeListCommand(), newConfirmCommand(), newDrainCommand(), newRemoveCommand(), newRebalanceCommand(),
+		newSafeToStopCommand(), newDeclareLostCommand(), newProfileCommand(),
+		newCommandGroup("maintenance", "Take nodes out of service for a limited time", newMaintenanceStartCommand(),
+			newMaintenanceEndCommand()))
 }
 
 // setNodeAction is setAdminAction for a command that selects nodes by its arguments, --host, --rack and --cohort.
-func setNodeAction(command *cobra.Command, mayBeEmpty bool, action func(context.Context, *admin.Client, cluster.NodeSelector) error) *cobra.Command {
+func setNodeAction(
+	command *cobra.Command, mayBeEmpty bool, action func(context.Context, *admin.Client, cluster.NodeSelector) error,
+) *cobra.Command {
 	var selector cluster.NodeSelector
 	command.Use += " [NAME...]"
 	command.Flags().StringSliceVar(&selector.Hosts, "host", nil, "select the nodes whose address has this `host`")
 	command.Flags().StringSliceVar(&selector.Racks, "rack", nil, "select the nodes of this `rack`")
 	command.Flags().StringSliceVar(&selector.Cohorts, "cohort", nil, "select the nodes of this `cohort`")
-	setAdminAction(command, requestTimeout, func(ctx context.Context, client *admin.Client) error { return action(ctx, client, selector) })
+	setAdminAction(command, requestTimeout, func(ctx context.Context, client *admin.Client) error {
+		return action(ctx, client, selector)
+	})
 	command.Args = func(_ *cobra.Command, names []string) error {
-		if selector.Names = names; len(names)+len(selector.Hosts)+len(selector.Racks)+len(selector.Cohorts) == 0 && !mayBeEmpty {
+		selector.Names = names
+		if len(names)+len(selector.Hosts)+len(selector.Racks)+len(selector.Cohorts) == 0 && !mayBeEmpty {
 			return fmt.Errorf("%s needs a node name, --host, --rack or --cohort", command.Name())
 		}
 		return nil
@@ -42,7 +49,9 @@ func setNodeAction(command *cobra.Command, mayBeEmpty bool, action func(context.
 	return command
 }
 
-func printNodes(ctx context.Context, command *cobra.Command, client *admin.Client, selector cluster.NodeSelector, isJSON bool) error {
+func printNodes(
+	ctx context.Context, command *cobra.Command, client *admin.Client, selector cluster.NodeSelector, isJSON bool,
+) error {
 	report, err := client.ListNodes(ctx, selector)
 	if err != nil {
 		return err
@@ -51,19 +60,28 @@ func printNodes(ctx context.Context, command *cobra.Command, client *admin.Clien
 }
 
 func newNodeListCommand() *cobra.Command {
-	command := &cobra.Command{Use: "list", Short: "Show nodes with their state, shards and tablet replicas, and the progress of drains"}
+	command := &cobra.Command{
+		Use: "list", Short: "Show nodes with their state, shards and tablet replicas, and the progress of drains",
+	}
 	isJSON := addJSONFlag(command.Flags())
-	return setNodeAction(command, true, func(ctx context.Context, client *admin.Client, selector cluster.NodeSelector) error {
+	return setNodeAction(command, true, func(
+		ctx context.Context, client *admin.Client, selector cluster.NodeSelector,
+	) error {
 		return printNodes(ctx, command, client, selector, *isJSON)
 	})
 }
 
 func newConfirmCommand() *cobra.Command {
-	command := &cobra.Command{Use: "confirm", Short: "Accept the changed rack or cohort of nodes, which may move or convert their volumes"}
-	return setNodeAction(command, false, func(ctx context.Context, client *admin.Client, selector cluster.NodeSelector) error {
+	command := &cobra.Command{
+		Use: "confirm", Short: "Accept the changed rack or cohort of nodes, which may move or convert their volumes",
+	}
+	return setNodeAction(command, false, func(
+		ctx context.Context, client *admin.Client, selector cluster.NodeSelector,
+	) error {
 		changed, narrowed, err := client.ConfirmLabels(ctx, selector)
 		for _, node := range changed {
-			fmt.Fprintf(command.OutOrStdout(), "Node %s now has %s, instead of rack %s and cohort %s.\n", node.Name, node.UnconfirmedLabels, node.Rack, node.Cohort)
+			fmt.Fprintf(command.OutOrStdout(), "Node %s now has %s, instead of rack %s and cohort %s.\n", node.Name,
+				node.UnconfirmedLabels, node.Rack, node.Cohort)
 		}
 		printNarrowedPolicies(command.OutOrStdout(), narrowed)
 		return err
@@ -78,15 +96,21 @@ func printNarrowedPolicies(output io.Writer, narrowed map[string]erasure.Profile
 }
 
 func newDrainCommand() *cobra.Command {
-	command := &cobra.Command{Use: "drain", Short: "Copy the shards and tablet replicas of nodes to other nodes, at full redundancy"}
+	command := &cobra.Command{
+		Use: "drain", Short: "Copy the shards and tablet replicas of nodes to other nodes, at full redundancy",
+	}
 	shouldWait := command.Flags().Bool("wait", false, "return when the nodes are empty")
 	shouldCancel := command.Flags().Bool("cancel", false, "return the nodes to service")
-	allowsOtherCohorts := command.Flags().Bool("allow-other-cohorts", false, "if a cohort becomes too small for its volumes, move them to other cohorts")
-	isDryRun := command.Flags().Bool("dry-run", false, "print what would move and change nothing; fail if the drain would be refused")
+	allowsOtherCohorts := command.Flags().Bool("allow-other-cohorts", false,
+		"if a cohort becomes too small for its volumes, move them to other cohorts")
+	isDryRun := command.Flags().Bool("dry-run", false,
+		"print what would move and change nothing; fail if the drain would be refused")
 	command.MarkFlagsMutuallyExclusive("wait", "cancel", "dry-run")
 	command.MarkFlagsMutuallyExclusive("allow-other-cohorts", "cancel")
 	isJSON := addJSONFlag(command.Flags())
-	return setNodeAction(command, false, func(ctx context.Context, client *admin.Client, selector cluster.NodeSelector) (err error) {
+	return setNodeAction(command, false, func(
+		ctx context.Context, client *admin.Client, selector cluster.NodeSelector,
+	) (err error) {
 		if *isDryRun {
 			plan, err := client.PlanDrain(ctx, selector, *allowsOtherCohorts)
 			if err != nil {
@@ -116,17 +140,26 @@ func newDrainCommand() *cobra.Command {
 
 func newRemoveCommand() *cobra.Command {
 	command := &cobra.Command{Use: "remove", Short: "Remove drained nodes for good"}
-	areDead := command.Flags().Bool("dead", false, "remove nodes that are down and will never return, and rebuild their shards now")
-	allowsOtherCohorts := command.Flags().Bool("allow-other-cohorts", false, "if a cohort becomes too small for its volumes, rebuild their shards in other cohorts")
-	return setNodeAction(command, false, func(ctx context.Context, client *admin.Client, selector cluster.NodeSelector) error {
-		return printOnSuccess(command, "The nodes are removed.", client.RemoveNodes(ctx, selector, *areDead, *allowsOtherCohorts))
+	areDead := command.Flags().Bool("dead", false,
+		"remove nodes that are down and will never return, and rebuild their shards now")
+	allowsOtherCohorts := command.Flags().Bool("allow-other-cohorts", false,
+		"if a cohort becomes too small for its volumes, rebuild their shards in other cohorts")
+	return setNodeAction(command, false, func(
+		ctx context.Context, client *admin.Client, selector cluster.NodeSelector,
+	) error {
+		return printOnSuccess(command, "The nodes are removed.",
+			client.RemoveNodes(ctx, selector, *areDead, *allowsOtherCohorts))
 	})
 }
 
 func newSafeToStopCommand() *cobra.Command {
-	command := &cobra.Command{Use: "safe-to-stop", Short: "Exit with 0 if the nodes can be stopped now, and otherwise give the reasons"}
+	command := &cobra.Command{
+		Use: "safe-to-stop", Short: "Exit with 0 if the nodes can be stopped now, and otherwise give the reasons",
+	}
 	isJSON := addJSONFlag(command.Flags())
-	return setNodeAction(command, false, func(ctx context.Context, client *admin.Client, selector cluster.NodeSelector) error {
+	return setNodeAction(command, false, func(
+		ctx context.Context, client *admin.Client, selector cluster.NodeSelector,
+	) error {
 		report, err := client.CheckStop(ctx, selector)
 		if err != nil {
 			return err
@@ -139,7 +172,10 @@ func newSafeToStopCommand() *cobra.Command {
 }
 
 func newMaintenanceStartCommand() *cobra.Command {
-	command := &cobra.Command{Use: "start", Short: "If it is safe to stop the nodes, move writes and leaders off them, and postpone their repair"}
+	command := &cobra.Command{
+		Use:   "start",
+		Short: "If it is safe to stop the nodes, move writes and leaders off them, and postpone their repair",
+	}
 	var request nodeadmin.MaintenanceRequest
 	command.Flags().DurationVar(&request.Duration, "duration", time.Hour, "time until the maintenance expires")
 	command.Flags().BoolVar(&request.ShouldWait, "wait", false, "wait until it is safe, instead of failing")
@@ -152,7 +188,9 @@ func newMaintenanceStartCommand() *cobra.Command {
 		}
 		return nil
 	}
-	return setNodeAction(command, false, func(ctx context.Context, client *admin.Client, selector cluster.NodeSelector) error {
+	return setNodeAction(command, false, func(
+		ctx context.Context, client *admin.Client, selector cluster.NodeSelector,
+	) error {
 		request.NodeSelector = selector
 		report, err := client.StartMaintenance(ctx, request, display.NewPendingPrinter(command.ErrOrStderr()))
 		if err != nil {
@@ -165,13 +203,18 @@ func newMaintenanceStartCommand() *cobra.Command {
 func newMaintenanceEndCommand() *cobra.Command {
 	command := &cobra.Command{Use: "end", Short: "Return nodes in maintenance to service"}
 	shouldWait := command.Flags().Bool("wait", false, "first wait until the nodes are up")
-	return setNodeAction(command, false, func(ctx context.Context, client *admin.Client, selector cluster.NodeSelector) error {
+	return setNodeAction(command, false, func(
+		ctx context.Context, client *admin.Client, selector cluster.NodeSelector,
+	) error {
 		return printOnSuccess(command, "The maintenance has ended.", client.EndMaintenance(ctx, selector, *shouldWait))
 	})
 }
 
 func newRebalanceCommand() *cobra.Command {
-	command := &cobra.Command{Use: "rebalance", Short: "Return shared volumes to their cohort, and move shards until its nodes are equally full"}
+	command := &cobra.Command{
+		Use:   "rebalance",
+		Short: "Return shared volumes to their cohort, and move shards until its nodes are equally full",
+	}
 	cohorts := command.Flags().StringSlice("cohort", nil, "`name` of a cohort to rebalance (default all)")
 	isDryRun := command.Flags().Bool("dry-run", false, "show the moves that remain, and change nothing")
 	shouldWait := command.Flags().Bool("wait", false, "return when it has finished")

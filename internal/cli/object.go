@@ -14,12 +14,16 @@ import (
 )
 
 func newObjectCommand() *cobra.Command {
-	return newCommandGroup("object", "Find the chunks of an object, and the objects that are damaged", newLocateCommand(), newDamagedCommand())
+	return newCommandGroup("object", "Find the chunks of an object, and the objects that are damaged",
+		newLocateCommand(), newDamagedCommand())
 }
 
 func newLocateCommand() *cobra.Command {
-	command := &cobra.Command{Use: "locate BUCKET KEY", Short: "Show the volume, shard, node, rack and health of each chunk of an object"}
-	versionText, isJSON := command.Flags().String("version", "", "version `ID` (default the current version)"), addJSONFlag(command.Flags())
+	command := &cobra.Command{
+		Use: "locate BUCKET KEY", Short: "Show the volume, shard, node, rack and health of each chunk of an object",
+	}
+	versionText, isJSON := command.Flags().String("version", "", "version `ID` (default the current version)"),
+		addJSONFlag(command.Flags())
 	setAdminAction(command, requestTimeout, func(ctx context.Context, client *admin.Client) (err error) {
 		var versionID metadata.VersionID
 		if command.Flags().Changed("version") {

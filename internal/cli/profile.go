@@ -13,7 +13,9 @@ import (
 const profileTimeout = 5 * time.Minute
 
 func newProfileCommand() *cobra.Command {
-	command := &cobra.Command{Use: "profile NAME", Short: "Write a profile of a node's process to standard output, for go tool pprof"}
+	command := &cobra.Command{
+		Use: "profile NAME", Short: "Write a profile of a node's process to standard output, for go tool pprof",
+	}
 	var request telemetry.ProfileRequest
 	command.Flags().StringVar(&request.Kind, "kind", "cpu", "`kind` of profile: cpu, heap, allocs or goroutine")
 	command.Flags().DurationVar(&request.Duration, "duration", 10*time.Second, "length of a cpu profile")

@@ -26,7 +26,9 @@ func newSettingsFlags(settings *metadata.Settings) *pflag.FlagSet {
 }
 
 func newSettingsCommand() *cobra.Command {
-	command := &cobra.Command{Use: "settings", Short: "Show the cluster's settings, after changing those whose flags are passed"}
+	command := &cobra.Command{
+		Use: "settings", Short: "Show the cluster's settings, after changing those whose flags are passed",
+	}
 	isJSON := addJSONFlag(command.Flags())
 	passedFlags := newSettingsFlags(new(metadata.NewDefaultSettings()))
 	// A flag that is not passed keeps the cluster's value, so the help shows no default.
@@ -38,11 +40,12 @@ func newSettingsCommand() *cobra.Command {
 	})
 	command.Flags().AddFlagSet(passedFlags)
 	var passedDomain *placement.Domain
-	command.Flags().Func("failure-domain", "all data survives the loss of one `node|host|rack`", func(name string) error {
-		domain, err := placement.ParseDomain(name)
-		passedDomain = &domain
-		return err
-	})
+	command.Flags().Func("failure-domain", "all data survives the loss of one `node|host|rack`",
+		func(name string) error {
+			domain, err := placement.ParseDomain(name)
+			passedDomain = &domain
+			return err
+		})
 	return setAdminAction(command, requestTimeout, func(ctx context.Context, client *admin.Client) error {
 		next, err := client.ChangeSettings(ctx, func(settings *metadata.Settings) error {
 			return applyPassedSettings(newSettingsFlags(settings), passedFlags)
@@ -84,7 +87,8 @@ func applyPassedSettings(flags, passedFlags *pflag.FlagSet) (err error) {
 		switch current := flag.Value.String(); {
 		case !passed.Changed || passed.Value.String() == current:
 		case slices.Contains(fixedSettingNames, flag.Name):
-			err = errors.Join(err, fmt.Errorf("--%s cannot change from %s: it is fixed when the cluster is created", flag.Name, current))
+			err = errors.Join(err,
+				fmt.Errorf("--%s cannot change from %s: it is fixed when the cluster is created", flag.Name, current))
 		default:
 			err = errors.Join(err, flag.Value.Set(passed.Value.String()))
 		}

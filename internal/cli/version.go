@@ -17,7 +17,8 @@ func describeVersion() string {
 
 func newVersionCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "version", Short: "Print the version and the platform, or with --json the format levels", Args: cobra.NoArgs,
+		Use: "version", Short: "Print the version and the platform, or with --json the format levels",
+		Args: cobra.NoArgs,
 	}
 	isJSON := addJSONFlag(command.Flags())
 	command.RunE = func(command *cobra.Command, _ []string) error {

@@ -20,9 +20,13 @@ type CohortSize struct {
 // GetCohortSize visits every node.
 func (current *Map) GetCohortSize(cohort string) CohortSize {
 	return CohortSize{
-		Name: cohort, widest: erasure.Profile{DataCount: current.Settings.Code.DataSlots, ParityCount: current.GetPolicy(cohort).Profile.ParityCount},
+		Name: cohort,
+		widest: erasure.Profile{
+			DataCount: current.Settings.Code.DataSlots, ParityCount: current.GetPolicy(cohort).Profile.ParityCount,
+		},
 		Nodes: current.ListNodes(func(node Node) bool {
-			return node.Cohort == cohort && node.HasRole(config.RoleStorage) && !node.State.NeedsRebuild() && !node.Intent.IsDraining
+			return node.Cohort == cohort && node.HasRole(config.RoleStorage) && !node.State.NeedsRebuild() &&
+				!node.Intent.IsDraining
 		}),
 	}
 }
@@ -32,7 +36,8 @@ func (size CohortSize) HasEnoughNodes() bool { return len(size.Nodes) >= size.wi
 
 // HasBecomeTooSmall reports whether previous had the nodes or the racks for a volume, and size lacks them.
 func (size CohortSize) HasBecomeTooSmall(previous CohortSize) bool {
-	return previous.HasEnoughNodes() && !size.HasEnoughNodes() || IsRackTolerant(previous.Nodes, size.widest) && !IsRackTolerant(size.Nodes, size.widest)
+	return previous.HasEnoughNodes() && !size.HasEnoughNodes() ||
+		IsRackTolerant(previous.Nodes, size.widest) && !IsRackTolerant(size.Nodes, size.widest)
 }
 
 func (size CohortSize) String() string {
@@ -40,6 +45,8 @@ func (size CohortSize) String() string {
 	for _, node := range size.Nodes {
 		racks[node.Rack] = true
 	}
-	return fmt.Sprintf("cohort %s would keep %s in %s, and a volume needs %d nodes with free space, at most %d in each rack",
-		size.Name, english.Plural(len(size.Nodes), "node", ""), english.Plural(len(racks), "rack", ""), size.widest.GetWidth(), size.widest.ParityCount)
+	return fmt.Sprintf("cohort %s would keep %s in %s, and a volume needs %d nodes with free space, at most %d in "+
+		"each rack",
+		size.Name, english.Plural(len(size.Nodes), "node", ""), english.Plural(len(racks), "rack", ""),
+		size.widest.GetWidth(), size.widest.ParityCount)
 }

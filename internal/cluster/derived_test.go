@@ -16,25 +16,33 @@ func TestDerivedValuesAreRecomputedOnlyAfterARelevantChange(t *testing.T) {
 			return previous.ApplyDelta(Delta{Version: 2, Nodes: []Node{node}})
 		}
 	}
-	previewDrain := func(previous *Map) *Map { return previous.PreviewNodes([]topology.NodeID{1}, NewDrainChange(false)) }
+	previewDrain := func(previous *Map) *Map {
+		return previous.PreviewNodes([]topology.NodeID{1}, NewDrainChange(false))
+	}
 	for name, test := range map[string]struct {
 		getNext                       func(*Map) *Map
 		keepsMembership, keepsVersion bool
 	}{
-		"same map":           {func(previous *Map) *Map { return previous }, true, true},
-		"free space":         {changeNode(func(node *Node) { node.FreeBytes++ }), true, false},
-		"configuration":      {func(previous *Map) *Map { return previous.ApplyDelta(Delta{Config: &Config{}}) }, true, false},
-		"state":              {getNext: changeNode(func(node *Node) { node.State = NodeLost })},
-		"rack":               {getNext: changeNode(func(node *Node) { node.Rack = "other" })},
-		"new node":           {getNext: changeNode(func(node *Node) { node.ID = 2 })},
-		"purge":              {getNext: func(previous *Map) *Map { return previous.ApplyDelta(Delta{HasAllNodes: true}) }},
+		"same map":   {func(previous *Map) *Map { return previous }, true, true},
+		"free space": {changeNode(func(node *Node) { node.FreeBytes++ }), true, false},
+		"configuration": {func(previous *Map) *Map {
+			return previous.ApplyDelta(Delta{Config: &Config{}})
+		}, true, false},
+		"state":    {getNext: changeNode(func(node *Node) { node.State = NodeLost })},
+		"rack":     {getNext: changeNode(func(node *Node) { node.Rack = "other" })},
+		"new node": {getNext: changeNode(func(node *Node) { node.ID = 2 })},
+		"purge": {getNext: func(previous *Map) *Map {
+			return previous.ApplyDelta(Delta{HasAllNodes: true})
+		}},
 		"preview":            {getNext: previewDrain},
 		"delta of a preview": {getNext: func(previous *Map) *Map { return previewDrain(previous).ApplyDelta(Delta{}) }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			type key struct{}
 			getOldValue, getNewValue := func() bool { return true }, func() bool { return false }
-			previous := new(Map).ApplyDelta(Delta{Version: 1, Nodes: []Node{{NodeInfo: NodeInfo{ID: 1}, State: NodeUp}}})
+			previous := new(Map).ApplyDelta(Delta{
+				Version: 1, Nodes: []Node{{NodeInfo: NodeInfo{ID: 1}, State: NodeUp}},
+			})
 			DeriveFromMembership(previous, key{}, getOldValue)
 			DeriveFromVersion(previous, key{}, getOldValue)
 			next := test.getNext(previous)

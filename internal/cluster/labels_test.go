@@ -12,17 +12,21 @@ func TestRacksThatDifferInLetterCaseAreOneRack(t *testing.T) {
 	var nodes []Node
 	var peers []topology.Peer
 	for index, rack := range []string{"R1a", "r2", "r1a", "r3", "R1A"} {
-		nodes = append(nodes, Node{NodeInfo: NodeInfo{ID: topology.NodeID(index + 1), Rack: rack, Cohort: "c"}, State: NodeUp})
+		nodes = append(nodes,
+			Node{NodeInfo: NodeInfo{ID: topology.NodeID(index + 1), Rack: rack, Cohort: "c"}, State: NodeUp})
 		peers = append(peers, nodes[index].GetPeer())
 	}
 	incremental := new(Map)
 	for _, node := range nodes {
 		incremental = incremental.ApplyDelta(Delta{Nodes: []Node{node}})
 	}
-	for name, clusterMap := range map[string]*Map{"stored records": new(Map).ApplyDelta(Delta{Nodes: nodes}), "joining nodes": incremental} {
+	for name, clusterMap := range map[string]*Map{
+		"stored records": new(Map).ApplyDelta(Delta{Nodes: nodes}), "joining nodes": incremental,
+	} {
 		require.False(t, clusterMap.SurvivesRackLoss(peers), name)
 		for _, id := range []topology.NodeID{3, 5} {
-			require.Equal(t, clusterMap.Nodes[1].GetPlacementNode().Rack, clusterMap.Nodes[id].GetPlacementNode().Rack, name)
+			require.Equal(t, clusterMap.Nodes[1].GetPlacementNode().Rack, clusterMap.Nodes[id].GetPlacementNode().Rack,
+				name)
 		}
 		selected, err := clusterMap.SelectNodes(NodeSelector{Racks: []string{"r1A"}})
 		require.NoError(t, err, name)

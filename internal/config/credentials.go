@@ -32,7 +32,10 @@ func IssueCredentials(directory string, nodes []Server) error {
 	if err != nil {
 		return err
 	}
-	admin := Server{Admin: Admin{CredentialsFile: GetCredentialsPath(directory, AdminName)}, Name: AdminName, Roles: []Role{RoleAdmin}}
+	admin := Server{
+		Admin: Admin{CredentialsFile: GetCredentialsPath(directory, AdminName)}, Name: AdminName,
+		Roles: []Role{RoleAdmin},
+	}
 	for _, holder := range append(slices.Clip(nodes), admin) {
 		existing, err := rpc.LoadCredentials(holder.CredentialsFile)
 		if err == nil && slices.Equal(existing.GetRoles(), slices.Sorted(slices.Values(holder.Roles))) {
@@ -51,7 +54,8 @@ func loadOrCreateIssuer(directory string) (*Issuer, error) {
 		return issuer, err
 	}
 	if _, err := os.Lstat(GetCredentialsPath(directory, AdminName)); err == nil {
-		return nil, errkind.NotFound.Errorf("directory %s holds the credentials of a cluster, but not its %s", directory, AuthorityFileName)
+		return nil, errkind.NotFound.Errorf("directory %s holds the credentials of a cluster, but not its %s",
+			directory, AuthorityFileName)
 	}
 	authority, err := rpc.NewAuthority()
 	if err != nil {

@@ -34,7 +34,8 @@ func TestLoadServerAcceptsByteOrderMarkAndCRLF(t *testing.T) {
 	expected := Server{
 		Admin: Admin{Seeds: []string{"127.0.0.1:7000"}, CredentialsFile: filepath.Join(filepath.Dir(path), "n00.pem")},
 		Name:  "n00", Rack: "r0", Cohort: DefaultCohort, Roles: []Role{RoleStorage, RoleMetadata},
-		Directory: filepath.Join(filepath.Dir(path), "data"), Address: "127.0.0.1:7001", ListenAddress: "127.0.0.1:7001",
+		Directory: filepath.Join(filepath.Dir(path), "data"), Address: "127.0.0.1:7001",
+		ListenAddress: "127.0.0.1:7001",
 		LinkBandwidth: DefaultLinkBandwidth, Capacity: 1 << 20,
 	}
 	server, err := LoadServer(path)
@@ -86,10 +87,13 @@ func TestIssueCredentials(t *testing.T) {
 		return Server{Admin: Admin{CredentialsFile: GetCredentialsPath(directory, name)}, Name: name, Roles: roles}
 	}
 	require.NoError(t, IssueCredentials(directory, []Server{newNode("n00", RoleStorage)}))
-	require.NoError(t, IssueCredentials(directory, []Server{newNode("n00", RoleStorage, RoleGateway), newNode("n01", RoleStorage)}))
+	require.NoError(t,
+		IssueCredentials(directory, []Server{newNode("n00", RoleStorage, RoleGateway), newNode("n01", RoleStorage)}))
 
 	clusterIDs := map[string]bool{}
-	for name, expectedRoles := range map[string][]Role{"n00": {RoleGateway, RoleStorage}, "n01": {RoleStorage}, AdminName: {RoleAdmin}} {
+	for name, expectedRoles := range map[string][]Role{
+		"n00": {RoleGateway, RoleStorage}, "n01": {RoleStorage}, AdminName: {RoleAdmin},
+	} {
 		path := GetCredentialsPath(directory, name)
 		information, err := os.Stat(path)
 		require.NoError(t, err)

@@ -20,7 +20,8 @@ const maxQuantity = 1 << 60
 func ParseSize(text string) (Size, error) {
 	byteCount, err := units.RAMInBytes(strings.TrimSpace(text))
 	if err != nil || byteCount < 0 || byteCount > maxQuantity {
-		return 0, errkind.Invalid.Errorf("invalid size %q: expected a value such as 1MiB, 1M or 1048576, at most 1024PiB", text)
+		return 0, errkind.Invalid.Errorf("invalid size %q: expected a value such as 1MiB, 1M or 1048576, at most "+
+			"1024PiB", text)
 	}
 	return Size(byteCount), nil
 }
@@ -45,19 +46,21 @@ func (size Size) MarshalText() ([]byte, error) { return []byte(size.String()), n
 // UnmarshalText accepts what ParseSize accepts.
 func (size *Size) UnmarshalText(text []byte) error { return size.Set(string(text)) }
 
-// The first group of each pattern is the number with its prefix. Letter case matters only where it tells bits from bytes.
-// Neither pattern matches "10G", "10G/s", "10Gib/s" or "100MBps", which people use for both.
+// The first group of each pattern is the number with its prefix. Letter case matters only where it tells bits from
+// bytes. Neither pattern matches "10G", "10G/s", "10Gib/s" or "100MBps", which people use for both.
 var (
 	bitRatePattern  = regexp.MustCompile(`^([\d.]+ ?(?i:[kmgtp])?)(?:(?i:bits?(?:/s|/sec)?|be)|b(?i:/s|/sec|ps)|BPS)$`)
 	byteRatePattern = regexp.MustCompile(`^([\d.]+ ?(?:(?i:[kmgtp]i?)?B|[kmgtp]ib))(?i:/s|/sec)$`)
 )
 
 // ParseBandwidth accepts bit rates in powers of 1000 ("10Gbit", "10Gb/s", "10Gbps", "10GbE") and a size per second
-// ("100MiB/s", "1GB/s"). It rejects a value whose unit could mean either, because a rate that is 8 times too high voids the caps.
+// ("100MiB/s", "1GB/s"). It rejects a value whose unit could mean either, because a rate that is 8 times too high voids
+// the caps.
 func ParseBandwidth(text string) (Bandwidth, error) {
 	byteRate, err := parseByteRate(strings.TrimSpace(text))
 	if err != nil || !isValidByteRate(byteRate) {
-		return 0, errkind.Invalid.Errorf("invalid bandwidth %q: expected a positive rate in bits, such as 10Gbit, or in bytes, such as 100MiB/s", text)
+		return 0, errkind.Invalid.Errorf("invalid bandwidth %q: expected a positive rate in bits, such as 10Gbit, "+
+			"or in bytes, such as 100MiB/s", text)
 	}
 	return Bandwidth(byteRate), nil
 }
@@ -115,7 +118,8 @@ func (bandwidth *Bandwidth) UnmarshalText(text []byte) error {
 		return err
 	}
 	*bandwidth = Bandwidth(byteRate)
-	slog.Warn("the unit of a bandwidth could mean bits or bytes; write 10Gbit or 100MiB/s", "text", string(text), "assumed", bandwidth.String())
+	slog.Warn("the unit of a bandwidth could mean bits or bytes; write 10Gbit or 100MiB/s", "text", string(text),
+		"assumed", bandwidth.String())
 	return nil
 }
 
@@ -127,7 +131,8 @@ func ParseFraction(text string) (Fraction, error) {
 	number, hasPercentSign := strings.CutSuffix(strings.TrimSpace(text), "%")
 	percentage, err := strconv.ParseFloat(strings.TrimSpace(number), 64)
 	if err != nil || !hasPercentSign || math.IsNaN(percentage) || percentage/100 <= 0 || percentage > 100 {
-		return 0, errkind.Invalid.Errorf("invalid percentage %q: expected a value such as 10%%, above 0%% and at most 100%%", text)
+		return 0, errkind.Invalid.Errorf("invalid percentage %q: expected a value such as 10%%, above 0%% and at "+
+			"most 100%%", text)
 	}
 	return Fraction(percentage / 100), nil
 }

@@ -8,7 +8,9 @@ import (
 	"restripe/internal/base/errkind"
 )
 
-func checkParser[Value any](t *testing.T, parse func(string) (Value, error), validCases map[string]Value, invalidCases []string) {
+func checkParser[Value any](
+	t *testing.T, parse func(string) (Value, error), validCases map[string]Value, invalidCases []string,
+) {
 	t.Helper()
 	for text, expected := range validCases {
 		actual, err := parse(text)
@@ -24,7 +26,9 @@ func checkParser[Value any](t *testing.T, parse func(string) (Value, error), val
 
 func TestParseSize(t *testing.T) {
 	checkParser(t, ParseSize,
-		map[string]Size{"1MiB": 1 << 20, "1M": 1 << 20, "1048576": 1 << 20, "1mib": 1 << 20, "1 MB": 1 << 20, "1.5k": 1536, "0": 0},
+		map[string]Size{
+			"1MiB": 1 << 20, "1M": 1 << 20, "1048576": 1 << 20, "1mib": 1 << 20, "1 MB": 1 << 20, "1.5k": 1536, "0": 0,
+		},
 		[]string{"", "MiB", "-1", "1X", "1e30", "99999P", "nan B", "inf B"})
 }
 
@@ -32,10 +36,15 @@ func TestParseBandwidth(t *testing.T) {
 	checkParser(t, ParseBandwidth,
 		map[string]Bandwidth{
 			"10Gbit": 1_250_000_000, "10GBIT/S": 1_250_000_000, "800 mbps": 100_000_000, "100MiB/s": 100 << 20,
-			"10Gb/s": 1_250_000_000, "10 gb/s": 1_250_000_000, "10GBPS": 1_250_000_000, "2.5GbE": 312_500_000, "9.4 Gbits/sec": 1_175_000_000,
-			"1000Mb/s": 125_000_000, "1GB/s": 1 << 30, "100 MB/sec": 100 << 20, "100mib/s": 100 << 20, "100MIB/S": 100 << 20, "4096B/s": 4096,
+			"10Gb/s": 1_250_000_000, "10 gb/s": 1_250_000_000, "10GBPS": 1_250_000_000, "2.5GbE": 312_500_000,
+			"9.4 Gbits/sec": 1_175_000_000,
+			"1000Mb/s":      125_000_000, "1GB/s": 1 << 30, "100 MB/sec": 100 << 20, "100mib/s": 100 << 20,
+			"100MIB/S": 100 << 20, "4096B/s": 4096,
 		},
-		[]string{"", "10", "10G", "0Gbit", "-1Gbit", "1bit", "1e30bit", "10G/s", "1000/s", "10Gib/s", "100MBps", "10Gb", "10GB", "2,5Gbit"})
+		[]string{
+			"", "10", "10G", "0Gbit", "-1Gbit", "1bit", "1e30bit", "10G/s", "1000/s", "10Gib/s", "100MBps", "10Gb",
+			"10GB", "2,5Gbit",
+		})
 }
 
 func TestParseFraction(t *testing.T) {
@@ -74,7 +83,8 @@ func TestFileTakesLowestReadingOfAmbiguousBandwidth(t *testing.T) {
 	}
 	checkParser(t, unmarshalBandwidth,
 		map[string]Bandwidth{
-			"100MBps": 12_500_000, "10G/s": 1_250_000_000, "10 g/s": 1_250_000_000, "10Gib/s": 1_250_000_000, "1000/s": 125, "10Gb/s": 1_250_000_000,
+			"100MBps": 12_500_000, "10G/s": 1_250_000_000, "10 g/s": 1_250_000_000, "10Gib/s": 1_250_000_000,
+			"1000/s": 125, "10Gb/s": 1_250_000_000,
 		},
 		[]string{"", "10", "10G", "0G/s", "-1G/s", "1Bps", "1e30/s"})
 }

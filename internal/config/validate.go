@@ -85,7 +85,8 @@ func (server Server) validateGatewayKeys() error {
 		return validateAddress("s3_address", server.S3Address)
 	}
 	for _, key := range []struct{ name, value string }{
-		{"s3_address", server.S3Address}, {"s3_certificate_file", server.S3CertificateFile}, {"access_log_file", server.AccessLogFile},
+		{"s3_address", server.S3Address}, {"s3_certificate_file", server.S3CertificateFile},
+		{"access_log_file", server.AccessLogFile},
 	} {
 		if key.value != "" {
 			return errkind.Invalid.Errorf("%s is set, but roles does not include %s", key.name, RoleGateway)
@@ -99,18 +100,21 @@ var domainPattern = regexp.MustCompile(`^([a-z0-9-]+\.)*[a-z][a-z0-9-]*$`)
 // ValidateDomain checks the value of s3_domain, which may be empty.
 func ValidateDomain(domain string) error {
 	if domain != "" && !domainPattern.MatchString(domain) {
-		return errkind.Invalid.Errorf("s3_domain %q must be a DNS name in lower case, without a scheme, port or wildcard", domain)
+		return errkind.Invalid.Errorf("s3_domain %q must be a DNS name in lower case, without a scheme, port or "+
+			"wildcard", domain)
 	}
 	return nil
 }
 
 func validateRoles(roles []Role) error {
 	if len(roles) == 0 {
-		return errkind.Invalid.Errorf("roles is required: list one or more of %s, %s and %s", RoleStorage, RoleGateway, RoleMetadata)
+		return errkind.Invalid.Errorf("roles is required: list one or more of %s, %s and %s", RoleStorage, RoleGateway,
+			RoleMetadata)
 	}
 	for index, role := range roles {
 		if role != RoleStorage && role != RoleGateway && role != RoleMetadata {
-			return errkind.Invalid.Errorf("unknown role %q: expected %s, %s or %s", role, RoleStorage, RoleGateway, RoleMetadata)
+			return errkind.Invalid.Errorf("unknown role %q: expected %s, %s or %s", role, RoleStorage, RoleGateway,
+				RoleMetadata)
 		}
 		if slices.Contains(roles[:index], role) {
 			return errkind.Invalid.Errorf("roles lists %q twice", role)
@@ -129,7 +133,8 @@ func validatePresence(key, value string) error {
 // ValidateName returns an errkind.Invalid error that names key unless name is usable as a file name.
 func ValidateName(key, name string) error {
 	if name != "" && !namePattern.MatchString(name) {
-		return errkind.Invalid.Errorf("invalid %s %q: expected at most 63 letters, digits, '.', '_' or '-', starting with a letter or digit", key, name)
+		return errkind.Invalid.Errorf("invalid %s %q: expected at most 63 letters, digits, '.', '_' or '-', "+
+			"starting with a letter or digit", key, name)
 	}
 	return validatePresence(key, name)
 }
@@ -141,7 +146,8 @@ func validateAddress(key, address string) error {
 	host, portText, splitErr := net.SplitHostPort(address)
 	port, portErr := strconv.ParseUint(portText, 10, 16)
 	if splitErr != nil || portErr != nil || port == 0 {
-		return errkind.Invalid.Errorf("invalid %s value %q: expected HOST:PORT with a port from 1 to 65535", key, address)
+		return errkind.Invalid.Errorf("invalid %s value %q: expected HOST:PORT with a port from 1 to 65535", key,
+			address)
 	}
 	return ValidateNumericHost(key, host)
 }
@@ -152,7 +158,8 @@ var numericHostPattern = regexp.MustCompile(`(^|\.)\d+\.?$`)
 // ValidateNumericHost refuses a malformed IPv4 address, which would be taken for a DNS name.
 func ValidateNumericHost(key, host string) error {
 	if _, err := netip.ParseAddr(host); err != nil && numericHostPattern.MatchString(host) {
-		return errkind.Invalid.Errorf("invalid %s %q: an IPv4 address has four numbers from 0 to 255, without leading zeros",
+		return errkind.Invalid.Errorf("invalid %s %q: an IPv4 address has four numbers from 0 to 255, without "+
+			"leading zeros",
 			key, host)
 	}
 	return nil
@@ -164,7 +171,8 @@ func validateRemoteAddress(key, address string) error {
 		return err
 	}
 	if host, _, _ := net.SplitHostPort(address); host == "" || net.ParseIP(host).IsUnspecified() {
-		return errkind.Invalid.Errorf("invalid %s value %q: other nodes cannot connect to a wildcard host", key, address)
+		return errkind.Invalid.Errorf("invalid %s value %q: other nodes cannot connect to a wildcard host", key,
+			address)
 	}
 	return nil
 }

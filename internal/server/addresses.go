@@ -42,7 +42,8 @@ func (resolver *addressResolver) identifySeeds(ctx context.Context) {
 			_, isIdentified := resolver.identities.Load(seed.Address)
 			return isIdentified
 		})
-		for peer, reply := range callPeers(ctx, resolver.cluster.RPC, unidentified, liveness.ProbeNode, liveness.ProbeRequest{}) {
+		for peer, reply := range callPeers(ctx, resolver.cluster.RPC, unidentified, liveness.ProbeNode,
+			liveness.ProbeRequest{}) {
 			resolver.identities.Store(peer.Address, reply.Info)
 		}
 		return nil

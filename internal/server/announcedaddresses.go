@@ -52,7 +52,9 @@ func (addresses announcedAddresses) addAddress(_ context.Context, peer topology.
 	return metadata.Empty{}, nil
 }
 
-func (addresses announcedAddresses) listMovedPeers(_ context.Context, peers []topology.Peer) (moved []topology.Peer, err error) {
+func (addresses announcedAddresses) listMovedPeers(
+	_ context.Context, peers []topology.Peer,
+) (moved []topology.Peer, err error) {
 	for _, peer := range peers {
 		if address, isAnnounced := addresses.byNode.Peek(peer.ID); isAnnounced && address != peer.Address {
 			moved = append(moved, topology.Peer{ID: peer.ID, Address: address})
@@ -62,9 +64,13 @@ func (addresses announcedAddresses) listMovedPeers(_ context.Context, peers []to
 }
 
 // findMovedPeers asks all seeds, because a node announces itself only to some of them.
-func findMovedPeers(ctx context.Context, client *rpc.Client, seeds []string, peers []topology.Peer) (moved []topology.Peer) {
+func findMovedPeers(
+	ctx context.Context, client *rpc.Client, seeds []string, peers []topology.Peer,
+) (moved []topology.Peer) {
 	for _, reported := range callPeers(ctx, client, listSeedPeers(seeds), listMovedPeersMethod, peers) {
-		moved = append(moved, slices.DeleteFunc(reported, func(peer topology.Peer) bool { return slices.Contains(moved, peer) })...)
+		moved = append(moved, slices.DeleteFunc(reported, func(peer topology.Peer) bool {
+			return slices.Contains(moved, peer)
+		})...)
 	}
 	return moved
 }

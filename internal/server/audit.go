@@ -26,7 +26,8 @@ func getAuditMode(method string, caller *rpc.Caller) audit.Mode {
 	switch {
 	case !slices.ContainsFunc(caller.Roles, isAdminRole) || slices.Contains(stepMethods, method):
 		return audit.RecordNever
-	case slices.Contains(readOnlyAdminMethods, method) || slices.ContainsFunc(rolesByTabletMethod[method], isServerRole):
+	case slices.Contains(readOnlyAdminMethods, method) ||
+		slices.ContainsFunc(rolesByTabletMethod[method], isServerRole):
 		return audit.RecordRootChanges
 	}
 	return audit.RecordAlways

@@ -71,11 +71,15 @@ func TestNewMethodGetsOneEventPerSuccessfulCall(t *testing.T) {
 	for _, id := range []tablet.ID{metadata.RootTablet, otherTablet} {
 		require.NoError(t, tablet.Bootstrap(t.Context(), endpoint.Client, id, []topology.Peer{endpoint.Peer}))
 	}
-	router := routing.NewRouter(endpoint.Client, func(tablet.ID) []topology.Peer { return []topology.Peer{endpoint.Peer} })
+	router := routing.NewRouter(endpoint.Client, func(tablet.ID) []topology.Peer {
+		return []topology.Peer{endpoint.Peer}
+	})
 
 	const method tablet.Method[string, uint64] = "test.Change"
 	changeKey, headKey := []byte("change"), []byte{0xe1}
-	method.Handle(host, func(ctx context.Context, leader *tablet.Leader, id tablet.RequestID, kind string) (uint64, error) {
+	method.Handle(host, func(
+		ctx context.Context, leader *tablet.Leader, id tablet.RequestID, kind string,
+	) (uint64, error) {
 		update := func(transaction *tablet.Transaction) (uint64, error) {
 			transaction.Put(changeKey, nil)
 			if kind == "refused" {

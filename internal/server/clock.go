@@ -12,10 +12,12 @@ import (
 	"restripe/internal/control/coordinator/liveness"
 )
 
-// maxAnnouncedWitnessCount is the number of announced nodes, the latest ones, that a server without a map asks for their machines.
+// maxAnnouncedWitnessCount is the number of announced nodes, the latest ones, that a server without a map asks for
+// their machines.
 const maxAnnouncedWitnessCount = 64
 
-// waitForFirstMap keeps a server from trusting the clock of its own machine after a restart. The map of a new cluster is empty.
+// waitForFirstMap keeps a server from trusting the clock of its own machine after a restart. The map of a new cluster
+// is empty.
 func (node *process) waitForFirstMap(ctx context.Context) (*cluster.Map, error) {
 	_, err := node.cluster.SyncMapToVersion(ctx, 1)
 	if errors.Is(err, cluster.ErrNotInitialized) {
@@ -52,7 +54,8 @@ func (node *process) findMachineWitnesses(ctx context.Context) map[clock.Machine
 	})()
 	announced := node.restore.announced.Keys()
 	peers := slices.Concat(
-		listSeedPeers(node.settings.Seeds), node.agent.rootFile.contentAtStart.Witnesses, announced[max(0, len(announced)-maxAnnouncedWitnessCount):])
+		listSeedPeers(node.settings.Seeds), node.agent.rootFile.contentAtStart.Witnesses, announced[max(0,
+			len(announced)-maxAnnouncedWitnessCount):])
 	client := node.newRPCClient()
 	defer client.Close()
 	witnesses := map[clock.MachineID]topology.Peer{}

@@ -21,7 +21,9 @@ func TestServerWithoutAMapFindsOtherMachines(t *testing.T) {
 	credentials, expected := rpctest.NewCredentials(t), map[clock.MachineID]topology.Peer{}
 	for machine := clock.MachineID(1); machine <= 3; machine++ {
 		endpoint := rpctest.StartEndpoint(t, credentials, topology.Peer{ID: topology.NodeID(machine)})
-		liveness.ProbeNode.Handle(endpoint.Server, func(context.Context, liveness.ProbeRequest) (reply liveness.ProbeReply, err error) {
+		liveness.ProbeNode.Handle(endpoint.Server, func(
+			context.Context, liveness.ProbeRequest,
+		) (reply liveness.ProbeReply, err error) {
 			reply.Info.ID, reply.Info.Machine = endpoint.Peer.ID, machine
 			return reply, nil
 		})
@@ -31,7 +33,9 @@ func TestServerWithoutAMapFindsOtherMachines(t *testing.T) {
 	require.NoError(t, err)
 	announced.Add(expected[3], struct{}{})
 	node := &process{
-		agent:        &agent{rootFile: &rootFile{contentAtStart: rootFileContent{Witnesses: []topology.Peer{expected[2]}}}},
+		agent: &agent{
+			rootFile: &rootFile{contentAtStart: rootFileContent{Witnesses: []topology.Peer{expected[2]}}},
+		},
 		restore:      &restoreGuard{announced: announced},
 		cluster:      mapclient.New(rpctest.StartEndpoint(t, credentials, topology.Peer{ID: 4}).Client, nil),
 		newRPCClient: func() *rpc.Client { return rpc.NewClient(credentials, &rpc.Meter{}) },

@@ -39,6 +39,7 @@ func (node *agent) registerUnlessRevoked(ctx context.Context, state *registratio
 	}
 	return membership.ErrNodeRemoved.Errorf(
 		"node %s has been removed from the cluster, or its certificate %s revoked: "+
-			"run `restripe credentials reissue` on its file, and after a removal empty its directory to join as a new node",
+			"run `restripe credentials reissue` on its file, and after a removal empty its directory to join as a "+
+			"new node",
 		node.info.Name, credentials.GetSerial())
 }

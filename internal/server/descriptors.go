@@ -10,13 +10,15 @@ import (
 const maxReservedDescriptors = 1 << 15
 
 // ReserveDescriptorTable grows the process's table of file descriptors in advance. Linux doubles it on demand, and
-// meanwhile blocks every open, dial and accept of the process for an RCU grace period, which takes tens of milliseconds.
+// meanwhile blocks every open, dial and accept of the process for an RCU grace period, which takes tens of
+// milliseconds.
 func ReserveDescriptorTable() {
 	var limit unix.Rlimit
 	if unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) != nil {
 		return
 	}
-	if descriptor, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, int(min(limit.Cur, maxReservedDescriptors))-1); err == nil {
+	if descriptor, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC,
+		int(min(limit.Cur, maxReservedDescriptors))-1); err == nil {
 		_ = unix.Close(descriptor)
 	}
 }

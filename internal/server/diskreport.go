@@ -11,7 +11,8 @@ import (
 
 const (
 	diskSampleInterval = time.Second
-	// A disk is slow if a moving average over about diskSampleCount samples has a slow call in over maxSlowShare of them.
+	// A disk is slow if a moving average over about diskSampleCount samples has a slow call in over maxSlowShare of
+	// them.
 	diskSampleCount = 20
 	maxSlowShare    = 0.35
 )

@@ -25,14 +25,16 @@ const (
 	returnedNodeTimeout = 500 * time.Millisecond
 )
 
-// epochChecker keeps a gateway from serving the tablets of metadata servers that have missed a restore and are cut off from the
-// restored storage nodes. It makes calls for the gateway's first request, and while most storage nodes are down.
+// epochChecker keeps a gateway from serving the tablets of metadata servers that have missed a restore and are cut off
+// from the restored storage nodes. It makes calls for the gateway's first request, and while most storage nodes are
+// down.
 type epochChecker struct {
 	rootFile *rootFile
 	checks   coalesce.Batcher[struct{}, struct{}]
 	// acceptedMap is the latest map under which requests need no call. It is nil until a check has passed.
 	acceptedMap atomic.Pointer[cluster.Map]
-	// unreachableBytes is the result of getUnreachableBytes for summarizedMap and summarizedNodes. They belong to the running check.
+	// unreachableBytes is the result of getUnreachableBytes for summarizedMap and summarizedNodes. They belong to the
+	// running check.
 	summarizedMap    *cluster.Map
 	summarizedNodes  []topology.NodeID
 	unreachableBytes int64
@@ -71,8 +73,8 @@ func (checker *epochChecker) requireCurrentEpoch(ctx context.Context) error {
 	return err
 }
 
-// checkMap requires the answers of cluster.MinEpochAnswerCount storage nodes. Unless half of them answer, every volume must also be
-// decodable, as it is within the tolerance.
+// checkMap requires the answers of cluster.MinEpochAnswerCount storage nodes. Unless half of them answer, every volume
+// must also be decodable, as it is within the tolerance.
 func (checker *epochChecker) checkMap(ctx context.Context) error {
 	clusterMap, err := checker.rootFile.cluster.SyncMapToVersion(ctx, 1)
 	if err != nil || clusterMap == checker.acceptedMap.Load() {
@@ -87,7 +89,8 @@ func (checker *epochChecker) checkMap(ctx context.Context) error {
 		}
 	} else if _, err := checker.compareEpochs(ctx, clusterMap, sample, requiredCount, requiredCount); err != nil {
 		return err
-	} else if unreachableBytes, err := checker.getUnreachableBytes(ctx, clusterMap, nil); err != nil || unreachableBytes > 0 {
+	} else if unreachableBytes, err := checker.getUnreachableBytes(ctx, clusterMap, nil); err != nil ||
+		unreachableBytes > 0 {
 		// Nodes may have returned since the map was written.
 		callCtx, cancel := clock.WithRunningTimeout(ctx, returnedNodeTimeout)
 		defer cancel()
@@ -95,7 +98,8 @@ func (checker *epochChecker) checkMap(ctx context.Context) error {
 			return nil
 		}
 		return cmp.Or(err, errkind.Unavailable.Errorf(
-			"only %d storage nodes are up, which cannot decode all volumes, so %d must confirm that the metadata has not been restored elsewhere", len(peers.up), halfCount))
+			"only %d storage nodes are up, which cannot decode all volumes, so %d must confirm that the metadata "+
+				"has not been restored elsewhere", len(peers.up), halfCount))
 	}
 	if len(peers.up) >= requiredCount {
 		checker.acceptedMap.Store(clusterMap)
@@ -103,36 +107,45 @@ func (checker *epochChecker) checkMap(ctx context.Context) error {
 	return nil
 }
 
-// checkAnsweringNodes requires that half of peers answer, or that those which do can decode every volume. It ignores their
-// states in clusterMap, which may precede a cold start, and which do not show the broken links of this gateway.
-func (checker *epochChecker) checkAnsweringNodes(ctx context.Context, clusterMap *cluster.Map, peers storagePeers, sample []topology.Peer) error {
+// checkAnsweringNodes requires that half of peers answer, or that those which do can decode every volume. It ignores
+// their states in clusterMap, which may precede a cold start, and which do not show the broken links of this gateway.
+func (checker *epochChecker) checkAnsweringNodes(
+	ctx context.Context, clusterMap *cluster.Map, peers storagePeers, sample []topology.Peer,
+) error {
 	halfCount := peers.getHalfCount()
 	sufficientCount := min(halfCount, maxEpochCallCount/2)
-	nodes, err := checker.compareEpochs(ctx, clusterMap, sample, min(cluster.MinEpochAnswerCount, halfCount), sufficientCount)
-	if allPeers := slices.Concat(peers.up, peers.others); err == nil && len(nodes) < sufficientCount && len(sample) < len(allPeers) {
+	nodes, err := checker.compareEpochs(ctx, clusterMap, sample, min(cluster.MinEpochAnswerCount, halfCount),
+		sufficientCount)
+	if allPeers := slices.Concat(peers.up, peers.others); err == nil && len(nodes) < sufficientCount &&
+		len(sample) < len(allPeers) {
 		sufficientCount = halfCount
 		nodes, err = checker.compareEpochs(ctx, clusterMap, allPeers, cluster.MinEpochAnswerCount, sufficientCount)
 	}
 	if err != nil || len(nodes) >= sufficientCount {
 		return err
 	}
-	if unreachableBytes, err := checker.getUnreachableBytes(ctx, clusterMap, nodes); err != nil || unreachableBytes == 0 {
+	if unreachableBytes, err := checker.getUnreachableBytes(ctx, clusterMap, nodes); err != nil ||
+		unreachableBytes == 0 {
 		return err
 	}
 	return errkind.Unavailable.Errorf(
-		"only %d storage nodes answer, which cannot decode all volumes, so %d must confirm that the metadata has not been restored elsewhere", len(nodes), halfCount)
+		"only %d storage nodes answer, which cannot decode all volumes, so %d must confirm that the metadata has "+
+			"not been restored elsewhere", len(nodes), halfCount)
 }
 
-// getUnreachableBytes returns the size of the volumes that upNodes cannot decode, or if that is nil, the nodes that are up
-// in clusterMap. It asks the tablets only if an argument has changed.
-func (checker *epochChecker) getUnreachableBytes(ctx context.Context, clusterMap *cluster.Map, upNodes []topology.NodeID) (int64, error) {
+// getUnreachableBytes returns the size of the volumes that upNodes cannot decode, or if that is nil, the nodes that are
+// up in clusterMap. It asks the tablets only if an argument has changed.
+func (checker *epochChecker) getUnreachableBytes(
+	ctx context.Context, clusterMap *cluster.Map, upNodes []topology.NodeID,
+) (int64, error) {
 	if checker.summarizedMap != clusterMap || !slices.Equal(checker.summarizedNodes, upNodes) {
 		request := reporting.SummaryRequest{MapVersion: clusterMap.Version, UpNodes: upNodes}
 		summary, err := reporting.RequestSummaries(ctx, checker.rootFile.cluster, clusterMap, request)
 		if err != nil {
 			return 0, err
 		}
-		checker.summarizedMap, checker.summarizedNodes, checker.unreachableBytes = clusterMap, upNodes, summary.LogicalBytesUnreachable
+		checker.summarizedMap, checker.summarizedNodes, checker.unreachableBytes = clusterMap, upNodes,
+			summary.LogicalBytesUnreachable
 	}
 	return checker.unreachableBytes, nil
 }
@@ -143,23 +156,26 @@ func samplePeers(peers []topology.Peer) []topology.Peer {
 	return peers[:min(len(peers), maxEpochCallCount)]
 }
 
-// compareEpochs returns the sorted IDs of up to maxCount of peers that answer. It fails if they are fewer than requiredCount,
-// or if one has a later restore epoch than clusterMap.
+// compareEpochs returns the sorted IDs of up to maxCount of peers that answer. It fails if they are fewer than
+// requiredCount, or if one has a later restore epoch than clusterMap.
 func (checker *epochChecker) compareEpochs(
 	ctx context.Context, clusterMap *cluster.Map, peers []topology.Peer, requiredCount, maxCount int,
 ) (nodes []topology.NodeID, err error) {
 	client := checker.rootFile.cluster
 	for peer, record := range callPeers(ctx, client.RPC, peers, getRootRecordMethod, metadata.Empty{}) {
 		checker.rootFile.addRecord(record)
-		if nodes = append(nodes, peer.ID); len(nodes) == maxCount {
+		nodes = append(nodes, peer.ID)
+		if len(nodes) == maxCount {
 			break
 		}
 	}
 	if epoch := client.GetRootRecord().RestoreEpoch; epoch > clusterMap.Restore.Epoch {
-		return nil, errkind.Unavailable.Errorf("this gateway has the map of restore epoch %d, and the cluster is in epoch %d", clusterMap.Restore.Epoch, epoch)
+		return nil, errkind.Unavailable.Errorf("this gateway has the map of restore epoch %d, and the cluster is in "+
+			"epoch %d", clusterMap.Restore.Epoch, epoch)
 	}
 	if len(nodes) < requiredCount {
-		return nil, errkind.Unavailable.Errorf("only %d storage nodes answer, and %d must confirm that the metadata has not been restored elsewhere", len(nodes), requiredCount)
+		return nil, errkind.Unavailable.Errorf("only %d storage nodes answer, and %d must confirm that the metadata "+
+			"has not been restored elsewhere", len(nodes), requiredCount)
 	}
 	slices.Sort(nodes)
 	return nodes, nil

@@ -58,7 +58,9 @@ func (node *process) startGateway(ctx context.Context) error {
 			recordMetrics(outcome)
 			recordUsage(outcome)
 		},
-		IsBackendSaturated: func() bool { return node.cluster.RPC.CountRunningCalls(qos.ClassClient) >= saturatedCallCount },
+		IsBackendSaturated: func() bool {
+			return node.cluster.RPC.CountRunningCalls(qos.ClassClient) >= saturatedCallCount
+		},
 	})
 	readiness := &readinessHandler{next: gateway.Handler, checkReadiness: func() error {
 		if err := vault.CheckMasterKey(); err != nil {
@@ -86,7 +88,8 @@ func (node *process) openAccessLog(ctx context.Context) (slog.Handler, error) {
 	if node.settings.AccessLogFile == "" {
 		return nil, nil
 	}
-	file, err := accesslog.Open(node.settings.AccessLogFile, cmp.Or(node.settings.AccessLogSize, config.DefaultAccessLogSize))
+	file, err := accesslog.Open(node.settings.AccessLogFile,
+		cmp.Or(node.settings.AccessLogSize, config.DefaultAccessLogSize))
 	if err != nil {
 		return nil, err
 	}
@@ -121,7 +124,8 @@ func (node *process) loadS3Certificate(ctx context.Context) (*tls.Config, error)
 	if settings.S3CertificateFile == "" {
 		return nil, nil
 	}
-	certificates, err := certificate.NewReloader(settings.S3CertificateFile, cmp.Or(settings.S3KeyFile, settings.S3CertificateFile))
+	certificates, err := certificate.NewReloader(settings.S3CertificateFile,
+		cmp.Or(settings.S3KeyFile, settings.S3CertificateFile))
 	if err != nil {
 		return nil, err
 	}

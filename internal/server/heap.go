@@ -14,9 +14,9 @@ const (
 	maxHeadroomBytes = 48 << 20
 	// collectionInterval is the time between collections that the headroom aims for.
 	collectionInterval = time.Second
-	// A collection takes 2 to 3 ms per MiB of objects with pointers, and delays the requests that it overlaps. Those objects
-	// grow with the connections, and so with the cluster. For each scanBytesPerInterval of them, the headroom and the
-	// interval grow by their initial values, up to maxScanFactor times. See journal/collector-headroom.md.
+	// A collection takes 2 to 3 ms per MiB of objects with pointers, and delays the requests that it overlaps. Those
+	// objects grow with the connections, and so with the cluster. For each scanBytesPerInterval of them, the headroom
+	// and the interval grow by their initial values, up to maxScanFactor times. See journal/collector-headroom.md.
 	scanBytesPerInterval = 6 << 20
 	maxScanFactor        = 5
 )
@@ -36,15 +36,16 @@ func scheduleTuning(headroomBytes int64) {
 		samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
 		metrics.Read(samples)
 		liveBytes := max(int64(samples[0].Value.Uint64()), minHeadroomBytes)
-		nextHeadroomBytes := computeHeadroom(liveBytes, int64(samples[1].Value.Uint64()), headroomBytes, time.Since(startedAt))
+		nextHeadroomBytes := computeHeadroom(liveBytes, int64(samples[1].Value.Uint64()), headroomBytes,
+			time.Since(startedAt))
 		debug.SetGCPercent(int(100 * nextHeadroomBytes / liveBytes))
 		scheduleTuning(nextHeadroomBytes)
 	}, time.Now())
 }
 
-// computeHeadroom returns how far the heap may grow above liveBytes, given that the previous headroom lasted for elapsed.
-// A process that is starved of CPU allocates slowly while its backlog enlarges the heap. The headroom must not fall
-// with that rate, or each request would cost more collections, and the backlog would never end.
+// computeHeadroom returns how far the heap may grow above liveBytes, given that the previous headroom lasted for
+// elapsed. A process that is starved of CPU allocates slowly while its backlog enlarges the heap. The headroom must not
+// fall with that rate, or each request would cost more collections, and the backlog would never end.
 func computeHeadroom(liveBytes, scanBytes, previousBytes int64, elapsed time.Duration) int64 {
 	scanFactor := min(max(scanBytes/scanBytesPerInterval, 1), maxScanFactor)
 	bytesPerInterval := previousBytes * scanFactor * collectionInterval.Milliseconds() / max(elapsed.Milliseconds(), 1)

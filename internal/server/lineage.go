@@ -56,15 +56,20 @@ func (directory nodeDirectory) loadLineage() (storage.Lineage, error) {
 	case err != nil:
 		return storage.Lineage{}, fmt.Errorf("read %s: %w", path, err)
 	case loaded.FormatVersion < 1 || loaded.FormatVersion > lineageFormatVersion:
-		return storage.Lineage{}, fmt.Errorf("%s has format %d, and this binary reads formats 1 to %d", path, loaded.FormatVersion, lineageFormatVersion)
+		return storage.Lineage{}, fmt.Errorf("%s has format %d, and this binary reads formats 1 to %d", path,
+			loaded.FormatVersion, lineageFormatVersion)
 	case loaded.FormatVersion == lineageFormatVersion && loaded.Checksum != loaded.computeChecksum():
-		return storage.Lineage{}, fmt.Errorf("%s has a wrong checksum: delete the file while the other nodes serve, and start this node again", path)
+		return storage.Lineage{}, fmt.Errorf("%s has a wrong checksum: delete the file while the other nodes serve, "+
+			"and start this node again", path)
 	}
 	return storage.Lineage{RestoreEpoch: loaded.RestoreEpoch, Tokens: loaded.Tokens, MovedBytes: loaded.MovedBytes}, nil
 }
 
 func (directory nodeDirectory) saveLineage(head storage.Lineage) error {
-	file := lineageFile{FormatVersion: lineageFormatVersion, RestoreEpoch: head.RestoreEpoch, Tokens: head.Tokens, MovedBytes: head.MovedBytes}
+	file := lineageFile{
+		FormatVersion: lineageFormatVersion, RestoreEpoch: head.RestoreEpoch, Tokens: head.Tokens,
+		MovedBytes: head.MovedBytes,
+	}
 	file.Checksum = file.computeChecksum()
 	encoded, err := json.Marshal(file)
 	if err != nil {

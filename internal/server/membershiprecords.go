@@ -73,7 +73,8 @@ func (records *membershipRecords) convertRecord(clusterMap *cluster.Map, id tabl
 		cached := value.(*convertedMembership)
 		isSameGroup := cached.initializationID == clusterMap.InitializationID &&
 			cached.restoreEpoch == clusterMap.Restore.Epoch
-		if isSameGroup && cached.membership.Index == entry.MembershipIndex && cached.membership.Term == entry.MembershipTerm {
+		if isSameGroup && cached.membership.Index == entry.MembershipIndex &&
+			cached.membership.Term == entry.MembershipTerm {
 			return cached.membership
 		}
 	}
@@ -186,7 +187,9 @@ func (poll *witnessPoll) askWitnesses(ctx context.Context, client *rpc.Client) (
 			addRecord(record)
 		}
 	}
-	unresponsive := slices.DeleteFunc(slices.Clone(poll.witnesses), func(peer topology.Peer) bool { return hasAnswered[peer.ID] })
+	unresponsive := slices.DeleteFunc(slices.Clone(poll.witnesses), func(peer topology.Peer) bool {
+		return hasAnswered[peer.ID]
+	})
 	if 2*len(unresponsive) < len(poll.witnesses) && len(hasAnswered) >= minAnswerCount {
 		return newest, nil
 	}
@@ -195,6 +198,7 @@ func (poll *witnessPoll) askWitnesses(ctx context.Context, client *rpc.Client) (
 	}
 	poll.movedWitnesses = findMovedPeers(ctx, client, poll.seeds, poll.witnesses)
 	return newest, fmt.Errorf(
-		"only %d of %d witnesses answer: start the other nodes, or run `restripe node declare-lost %s --risk-losing-writes`",
+		"only %d of %d witnesses answer: start the other nodes, or run `restripe node declare-lost %s "+
+			"--risk-losing-writes`",
 		len(poll.witnesses)-len(unresponsive), len(poll.witnesses), unresponsive[0].Address)
 }

@@ -25,7 +25,9 @@ func startWitnesses(t *testing.T, credentials *rpc.Credentials, records []*clust
 	for index, record := range records {
 		endpoint := rpctest.StartEndpoint(t, credentials, topology.Peer{ID: topology.NodeID(index + 1)})
 		peers = append(peers, endpoint.Peer)
-		getRootRecordMethod.Handle(endpoint.Server, func(ctx context.Context, _ metadata.Empty) (cluster.RootRecord, error) {
+		getRootRecordMethod.Handle(endpoint.Server, func(
+			ctx context.Context, _ metadata.Empty,
+		) (cluster.RootRecord, error) {
 			switch {
 			case record == nil:
 				return cluster.RootRecord{}, errkind.Unavailable.Errorf("no record")
@@ -52,9 +54,13 @@ func TestWitnessPoll(t *testing.T) {
 		expectedIndex  uint64
 		expectedError  string
 	}{
-		"a majority":           {witnesses: append(unaware(6), unresponsive(5)...)},
-		"half":                 {witnesses: append(unaware(5), unresponsive(5)...), expectedError: "only 5 of 10 witnesses"},
-		"a majority of three":  {witnesses: append(unaware(3), unresponsive(2)...), expectedError: "only 3 of 5 witnesses"},
+		"a majority": {witnesses: append(unaware(6), unresponsive(5)...)},
+		"half": {
+			witnesses: append(unaware(5), unresponsive(5)...), expectedError: "only 5 of 10 witnesses",
+		},
+		"a majority of three": {
+			witnesses: append(unaware(3), unresponsive(2)...), expectedError: "only 3 of 5 witnesses",
+		},
 		"all three nodes":      {witnesses: unaware(3), expectedError: "only 3 of 4 nodes"},
 		"three and a new node": {witnesses: unaware(3), announcedCount: 1},
 		"new nodes and a minority": {
@@ -63,8 +69,12 @@ func TestWitnessPoll(t *testing.T) {
 		"the slowest has a record": {witnesses: append(unaware(6), newRecord(1, 1, 10)...), expectedIndex: 10},
 		"record of a second root":  {witnesses: append(unaware(3), newRecord(1, 1, appliedIndex)...)},
 		"earlier restore":          {witnesses: append(unaware(3), newRecord(1, 0, 10)...)},
-		"later restore":            {witnesses: append(unaware(3), newRecord(1, 2, 10)...), expectedError: "3 of 4 witnesses"},
-		"other init":               {witnesses: append(unaware(3), newRecord(2, 1, 10)...), expectedError: "3 of 4 witnesses"},
+		"later restore": {
+			witnesses: append(unaware(3), newRecord(1, 2, 10)...), expectedError: "3 of 4 witnesses",
+		},
+		"other init": {
+			witnesses: append(unaware(3), newRecord(2, 1, 10)...), expectedError: "3 of 4 witnesses",
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			credentials := rpctest.NewCredentials(t)
@@ -75,8 +85,9 @@ func TestWitnessPoll(t *testing.T) {
 			config := cluster.Config{InitializationID: 1, Restore: cluster.Restore{Epoch: 1}}
 			config.Settings = metadata.NewDefaultSettings()
 			poll := &witnessPoll{
-				storedMap: &cluster.Map{Config: config}, appliedIndex: appliedIndex, witnesses: peers[:len(test.witnesses)],
-				file: &rootFile{cluster: client}, announced: newAnnouncedAddresses(),
+				storedMap: &cluster.Map{Config: config}, appliedIndex: appliedIndex,
+				witnesses: peers[:len(test.witnesses)],
+				file:      &rootFile{cluster: client}, announced: newAnnouncedAddresses(),
 			}
 			for _, peer := range peers[len(test.witnesses):] {
 				poll.announced.byNode.Add(peer.ID, peer.Address)

@@ -70,7 +70,8 @@ func (file *protectionFile) storeRecord(_ context.Context, record cluster.Protec
 		return metadata.Empty{}, err
 	}
 	if !file.saveMutex.TryLock() {
-		return metadata.Empty{}, errkind.Unavailable.Errorf("an earlier write of %s is in progress", protectionFormat.FileName)
+		return metadata.Empty{}, errkind.Unavailable.Errorf("an earlier write of %s is in progress",
+			protectionFormat.FileName)
 	}
 	defer file.saveMutex.Unlock()
 	saved := file.getRecord()

@@ -62,7 +62,9 @@ func TestReadinessPathLeavesSignedRequestsToS3(t *testing.T) {
 
 func TestIsolationRequiresHalfOfOneRole(t *testing.T) {
 	// Each character is a node: healthy, slow, unreachable, refusing, or down in the map.
-	states := map[rune]health.State{'h': health.Healthy, 's': health.Slow, 'u': health.Unreachable, 'r': health.Refusing, 'd': health.Unreachable}
+	states := map[rune]health.State{
+		'h': health.Healthy, 's': health.Slow, 'u': health.Unreachable, 'r': health.Refusing, 'd': health.Unreachable,
+	}
 	for _, test := range []struct{ metadata, storage, expected string }{
 		{"", "", ""},
 		{"uuuhhhhh", "uuuhhhhhh", ""},
@@ -70,10 +72,17 @@ func TestIsolationRequiresHalfOfOneRole(t *testing.T) {
 		{"uurrhhhh", "hhhhhhhhh", "cut off: 4 of 8 metadata nodes do not answer"},
 		{"hhhhhhhh", "uuuuuuuhd", "cut off: 7 of 8 storage nodes do not answer"},
 	} {
-		clusterMap, statesByID := &cluster.Map{Nodes: map[topology.NodeID]cluster.Node{}}, map[topology.NodeID]health.State{}
-		for role, symbols := range map[config.Role]string{config.RoleMetadata: test.metadata, config.RoleStorage: test.storage} {
+		clusterMap, statesByID := &cluster.Map{
+			Nodes: map[topology.NodeID]cluster.Node{},
+		}, map[topology.NodeID]health.State{}
+		for role, symbols := range map[config.Role]string{
+			config.RoleMetadata: test.metadata, config.RoleStorage: test.storage,
+		} {
 			for _, symbol := range symbols {
-				node := cluster.Node{NodeInfo: cluster.NodeInfo{ID: topology.NodeID(len(statesByID) + 1), Roles: []config.Role{role}}, State: cluster.NodeUp}
+				node := cluster.Node{
+					NodeInfo: cluster.NodeInfo{ID: topology.NodeID(len(statesByID) + 1), Roles: []config.Role{role}},
+					State:    cluster.NodeUp,
+				}
 				if symbol == 'd' {
 					node.State = cluster.NodeDown
 				}

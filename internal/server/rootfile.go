@@ -53,8 +53,10 @@ func loadRootFile(directory nodeDirectory, client *mapclient.Client) (*rootFile,
 	if err == nil {
 		file.contentAtStart, err = decodeRootFile(encoded)
 	}
-	if file.wasCorrupt = errors.Is(err, errkind.Corrupt); file.wasCorrupt {
-		slog.Warn("ignoring a corrupt file, which the root's next probe replaces", "path", filepath.Join(directory.path, rootFileName), "error", err)
+	file.wasCorrupt = errors.Is(err, errkind.Corrupt)
+	if file.wasCorrupt {
+		slog.Warn("ignoring a corrupt file, which the root's next probe replaces", "path",
+			filepath.Join(directory.path, rootFileName), "error", err)
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("read %s: %w", filepath.Join(directory.path, rootFileName), err)
 	}
@@ -74,7 +76,8 @@ func decodeRootFile(encoded []byte) (rootFileContent, error) {
 	}
 	content, err := codec.Decode[rootFileContent](encoded[crc32.Size:])
 	if content.FormatVersion != rootFormatVersion {
-		return content, errkind.Invalid.Errorf("the file has format %d, and this binary reads format %d", content.FormatVersion, rootFormatVersion)
+		return content, errkind.Invalid.Errorf("the file has format %d, and this binary reads format %d",
+			content.FormatVersion, rootFormatVersion)
 	}
 	return content, err
 }
@@ -94,11 +97,14 @@ func (file *rootFile) saveChanges(ctx context.Context) {
 	saved := file.contentAtStart
 	clock.RunPeriodically(ctx, "store the root's members", rootSaveInterval, func(ctx context.Context) error {
 		clusterMap, mapChanged := file.cluster.WatchMap()
-		content := rootFileContent{FormatVersion: rootFormatVersion, Record: file.cluster.GetRootRecord(), Witnesses: saved.Witnesses}
+		content := rootFileContent{
+			FormatVersion: rootFormatVersion, Record: file.cluster.GetRootRecord(), Witnesses: saved.Witnesses,
+		}
 		if clusterMap.Version != 0 {
 			content.Witnesses = voterplan.ListRootWitnesses(clusterMap)
 		}
-		if content.Record.GetVersion() != saved.Record.GetVersion() || !slices.Equal(content.Witnesses, saved.Witnesses) {
+		if content.Record.GetVersion() != saved.Record.GetVersion() ||
+			!slices.Equal(content.Witnesses, saved.Witnesses) {
 			if err := file.directory.replaceFile(rootFileName, encodeRootFile(content)); err != nil {
 				return err
 			}

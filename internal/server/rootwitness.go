@@ -28,14 +28,15 @@ func handleRootRecordRequests(server *rpc.Server, file *rootFile) {
 	getRootRecordMethod.Handle(server, func(context.Context, metadata.Empty) (cluster.RootRecord, error) {
 		record := file.cluster.GetRootRecord()
 		if file.wasCorrupt && len(record.Membership.Peers) == 0 {
-			return record, errkind.Unavailable.Errorf("the file %s was corrupt, and no probe has replaced it", rootFileName)
+			return record, errkind.Unavailable.Errorf("the file %s was corrupt, and no probe has replaced it",
+				rootFileName)
 		}
 		return record, nil
 	})
 }
 
-// refreshRecord precedes the start of a node's roles, so that it serves nothing from before a restore that it has missed.
-// It waits for a majority of the witnesses, but for at most witnessCallTimeout. It closes client.
+// refreshRecord precedes the start of a node's roles, so that it serves nothing from before a restore that it has
+// missed. It waits for a majority of the witnesses, but for at most witnessCallTimeout. It closes client.
 func (file *rootFile) refreshRecord(ctx context.Context, client *rpc.Client) {
 	defer client.Close()
 	answerCount, witnesses := 0, file.contentAtStart.Witnesses
@@ -47,10 +48,12 @@ func (file *rootFile) refreshRecord(ctx context.Context, client *rpc.Client) {
 	}
 }
 
-// joinInitializationOfSeeds lets a node whose directory has outlasted its cluster reach the next one, whose tablets would
-// refuse the restore epoch in its calls. It does so once most seeds are in one other cluster.
+// joinInitializationOfSeeds lets a node whose directory has outlasted its cluster reach the next one, whose tablets
+// would refuse the restore epoch in its calls. It does so once most seeds are in one other cluster.
 func joinInitializationOfSeeds(ctx context.Context, client *mapclient.Client, seeds []string) {
-	runUntilFirstMap(ctx, client, "identify the cluster of the seeds", witnessPollInterval, func(ctx context.Context) error {
+	runUntilFirstMap(ctx, client, "identify the cluster of the seeds", witnessPollInterval, func(
+		ctx context.Context,
+	) error {
 		own, seedCounts := client.GetRootRecord(), map[cluster.InitializationID]int{}
 		if own.RestoreEpoch == 0 {
 			return nil
@@ -69,7 +72,8 @@ func joinInitializationOfSeeds(ctx context.Context, client *mapclient.Client, se
 
 // callPeers yields the answers of peers as they arrive, until all calls have ended or timed out.
 func callPeers[Request, Response any](
-	ctx context.Context, client *rpc.Client, peers []topology.Peer, method rpc.Method[Request, Response], request Request,
+	ctx context.Context, client *rpc.Client, peers []topology.Peer, method rpc.Method[Request, Response],
+	request Request,
 ) iter.Seq2[topology.Peer, Response] {
 	type callResult struct {
 		peer     topology.Peer
@@ -94,8 +98,12 @@ func callPeers[Request, Response any](
 	}
 }
 
-// runUntilFirstMap runs task after each interval, until client has a map or ctx ends. A normal start has a map before the first run.
-func runUntilFirstMap(ctx context.Context, client *mapclient.Client, description string, interval time.Duration, task func(context.Context) error) {
+// runUntilFirstMap runs task after each interval, until client has a map or ctx ends. A normal start has a map before
+// the first run.
+func runUntilFirstMap(
+	ctx context.Context, client *mapclient.Client, description string, interval time.Duration,
+	task func(context.Context) error,
+) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	_ = clock.Sleep(ctx, interval)

@@ -15,8 +15,9 @@ import (
 
 func TestUnreadableLineageFileIsRefused(t *testing.T) {
 	for content, expectedError := range map[string]string{
-		`{"format_version":4,"tokens":[1]}`: "/node/root-lineage.json has format 4, and this binary reads formats 1 to 3",
-		`{"format_version":1,"tok`:          "read /node/root-lineage.json: ",
+		`{"format_version":4,"tokens":[1]}`: "/node/root-lineage.json has format 4, and this binary reads formats 1 " +
+			"to 3",
+		`{"format_version":1,"tok`: "read /node/root-lineage.json: ",
 	} {
 		directory := nodeDirectory{vfs.NewMem(), "/node"}
 		require.NoError(t, directory.fileSystem.MkdirAll(directory.path, 0o700))

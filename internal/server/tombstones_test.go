@@ -23,7 +23,10 @@ func TestDrainedServerTakesReplicasOfALaterRestoreEpoch(t *testing.T) {
 	credentials := rpctest.NewCredentials(t)
 	for nodeID := topology.NodeID(1); nodeID <= 2; nodeID++ {
 		endpoint := rpctest.StartEndpoint(t, credentials, topology.Peer{ID: nodeID})
-		host, err := tablet.OpenHost(tablet.HostOptions{Directory: "metadata", FileSystem: vfs.NewMem(), Self: endpoint.Peer, Server: endpoint.Server, Client: endpoint.Client})
+		host, err := tablet.OpenHost(tablet.HostOptions{
+			Directory: "metadata", FileSystem: vfs.NewMem(), Self: endpoint.Peer, Server: endpoint.Server,
+			Client: endpoint.Client,
+		})
 		require.NoError(t, err)
 		t.Cleanup(func() { require.NoError(t, host.Close()) })
 		hosts, endpoints = append(hosts, host), append(endpoints, endpoint)
@@ -31,11 +34,13 @@ func TestDrainedServerTakesReplicasOfALaterRestoreEpoch(t *testing.T) {
 	drained := hosts[0]
 	createTablet := func() {
 		require.NoError(t, tablet.Bootstrap(t.Context(), endpoints[0].Client, id, []topology.Peer{endpoints[0].Peer}))
-		require.Eventually(t, func() bool { return drained.GetLeader(id) != nil }, timeout, interval, "the only voter leads")
+		require.Eventually(t, func() bool { return drained.GetLeader(id) != nil }, timeout, interval,
+			"the only voter leads")
 	}
 	createTablet()
 	require.NoError(t, drained.GetLeader(id).ChangeMembers(t.Context(), []topology.Peer{endpoints[1].Peer}))
-	require.Eventually(t, func() bool { return drained.CountReplicas() == 0 }, timeout, interval, "the drained server deletes its replica")
+	require.Eventually(t, func() bool { return drained.CountReplicas() == 0 }, timeout, interval,
+		"the drained server deletes its replica")
 	require.NoError(t, hosts[1].Close())
 
 	guard := &restoreGuard{host: drained}

@@ -27,21 +27,27 @@ type gatewayMetrics struct {
 
 // AddGateway adds the metrics of the gateway role, makes server answer GetReadLatency, and returns s3.Options.Observe.
 func (metrics Registry) AddGateway(server *rpc.Server) func(s3.Outcome) {
-	bodyBytes := prometheus.NewCounterVec(prometheus.CounterOpts{Name: "restripe_s3_body_bytes_total", Help: "Bytes in S3 bodies."}, []string{"direction"})
+	bodyBytes := prometheus.NewCounterVec(prometheus.CounterOpts{
+		Name: "restripe_s3_body_bytes_total", Help: "Bytes in S3 bodies.",
+	}, []string{"direction"})
 	gateway := gatewayMetrics{
 		requests: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: "restripe_s3_requests_total", Help: "Finished S3 requests.",
 		}, []string{"method", "status"}),
 		durations: prometheus.NewHistogramVec(prometheus.HistogramOpts{
-			Name: "restripe_s3_request_duration_seconds", Help: "Duration of S3 requests, bodies included.", Buckets: prometheus.ExponentialBuckets(0.001, 4, 9),
+			Name: "restripe_s3_request_duration_seconds", Help: "Duration of S3 requests, bodies included.",
+			Buckets: prometheus.ExponentialBuckets(0.001, 4, 9),
 		}, []string{"method"}),
 		readLatency: prometheus.NewHistogram(prometheus.HistogramOpts{
-			Name: "restripe_s3_read_latency_seconds", Help: "Time to the first body byte of GetObject. Client errors are left out.", Buckets: latencyBounds[:],
+			Name: "restripe_s3_read_latency_seconds",
+			Help: "Time to the first body byte of GetObject. Client errors are left out.", Buckets: latencyBounds[:],
 		}),
-		phaseDurations: timing.NewHistograms("restripe_s3_phase_seconds", "Time that an S3 request waited in a phase.", "phase"),
-		receivedBytes:  bodyBytes.WithLabelValues("received"), sentBytes: bodyBytes.WithLabelValues("sent"),
+		phaseDurations: timing.NewHistograms("restripe_s3_phase_seconds", "Time that an S3 request waited in a phase.",
+			"phase"),
+		receivedBytes: bodyBytes.WithLabelValues("received"), sentBytes: bodyBytes.WithLabelValues("sent"),
 	}
-	metrics.registry.MustRegister(gateway.requests, gateway.durations, gateway.readLatency, gateway.phaseDurations, bodyBytes)
+	metrics.registry.MustRegister(gateway.requests, gateway.durations, gateway.readLatency, gateway.phaseDurations,
+		bodyBytes)
 	GetReadLatency.Handle(server, gateway.getReadLatency)
 	return gateway.observeRequest
 }
@@ -79,6 +85,7 @@ func (gateway gatewayMetrics) getReadLatency(context.Context, struct{}) (latency
 	for index, bucket := range histogram.GetBucket() {
 		latency.CumulativeCounts[index] = bucket.GetCumulativeCount()
 	}
-	latency.CumulativeCounts[len(latencyBounds)], latency.StartNanoseconds = histogram.GetSampleCount(), histogram.GetCreatedTimestamp().AsTime().UnixNano()
+	latency.CumulativeCounts[len(latencyBounds)], latency.StartNanoseconds = histogram.GetSampleCount(),
+		histogram.GetCreatedTimestamp().AsTime().UnixNano()
 	return latency, nil
 }

@@ -2,7 +2,8 @@ package telemetry
 
 // latencyBounds are the upper bounds of the read latency buckets, in seconds. One is the target of 50 ms.
 var latencyBounds = [...]float64{
-	0.0005, 0.001, 0.002, 0.003, 0.005, 0.0075, 0.01, 0.015, 0.02, 0.03, 0.04, 0.05, 0.075, 0.1, 0.15, 0.25, 0.5, 1, 2.5, 5, 10, 30,
+	0.0005, 0.001, 0.002, 0.003, 0.005, 0.0075, 0.01, 0.015, 0.02, 0.03, 0.04, 0.05, 0.075, 0.1, 0.15, 0.25, 0.5, 1,
+	2.5, 5, 10, 30,
 }
 
 // ReadLatency is a histogram of the time to the first byte of GetObject.
@@ -26,7 +27,8 @@ func (total *ReadLatency) AddIncrease(later, earlier ReadLatency) {
 // CountReads returns the number of reads in the histogram.
 func (total *ReadLatency) CountReads() uint64 { return total.CumulativeCounts[len(latencyBounds)] }
 
-// EstimateQuantile interpolates within a bucket, like histogram_quantile in Prometheus. It returns seconds, or nil without reads.
+// EstimateQuantile interpolates within a bucket, like histogram_quantile in Prometheus. It returns seconds, or nil
+// without reads.
 func (total *ReadLatency) EstimateQuantile(quantile float64) *float64 {
 	if total.CountReads() == 0 {
 		return nil

@@ -29,7 +29,8 @@ func recordProfile(ctx context.Context, request ProfileRequest) ([]byte, error) 
 		return encoded.Bytes(), err
 	}
 	if request.Kind != "cpu" {
-		return nil, errkind.Invalid.Errorf("profile kind %q is unknown; expected cpu, heap, allocs or goroutine", request.Kind)
+		return nil, errkind.Invalid.Errorf("profile kind %q is unknown; expected cpu, heap, allocs or goroutine",
+			request.Kind)
 	}
 	if err := pprof.StartCPUProfile(&encoded); err != nil {
 		return nil, errkind.Conflict.Errorf("%w", err)

@@ -28,8 +28,10 @@ type Registry struct{ registry *prometheus.Registry }
 // NewRegistry makes server answer GetMetrics.
 func NewRegistry(server *rpc.Server, meter *rpc.Meter) Registry {
 	metrics := Registry{prometheus.NewRegistry()}
-	metrics.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	metrics.addClassCounters("restripe_node_network_bytes_total", "Bytes exchanged with other nodes.", "sent", "received", meter.GetByteCounts)
+	metrics.registry.MustRegister(collectors.NewGoCollector(),
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	metrics.addClassCounters("restripe_node_network_bytes_total", "Bytes exchanged with other nodes.", "sent",
+		"received", meter.GetByteCounts)
 	GetMetrics.Handle(server, metrics.encodeText)
 	GetProfile.Handle(server, recordProfile)
 	return metrics
@@ -43,19 +45,25 @@ func (metrics Registry) AddHistograms(histograms timing.Histograms) {
 // AddStorage adds the metrics of the storage role.
 func (metrics Registry) AddStorage(store *shardstore.Store, getBackgroundShare func() float64) {
 	metrics.registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "restripe_node_background_share", Help: "Share of the conversion cap that the node's measured delays allow.",
+		Name: "restripe_node_background_share",
+		Help: "Share of the conversion cap that the node's measured delays allow.",
 	}, getBackgroundShare))
 	metrics.AddHistograms(store.DiskDurations)
-	metrics.addClassCounters("restripe_node_disk_bytes_total", "Bytes moved to and from shard files.", "read", "written", store.GetByteCounts)
+	metrics.addClassCounters("restripe_node_disk_bytes_total", "Bytes moved to and from shard files.", "read",
+		"written", store.GetByteCounts)
 }
 
-func (metrics Registry) addClassCounters(name, help, firstDirection, secondDirection string, getByteCounts func(qos.Class) (int64, int64)) {
+func (metrics Registry) addClassCounters(
+	name, help, firstDirection, secondDirection string, getByteCounts func(qos.Class) (int64, int64),
+) {
 	description := prometheus.NewDesc(name, help, []string{"class", "direction"}, nil)
 	metrics.registry.MustRegister(prometheus.CollectorFunc(func(output chan<- prometheus.Metric) {
 		for class := range qos.ClassCount {
 			first, second := getByteCounts(class)
-			output <- prometheus.MustNewConstMetric(description, prometheus.CounterValue, float64(first), class.String(), firstDirection)
-			output <- prometheus.MustNewConstMetric(description, prometheus.CounterValue, float64(second), class.String(), secondDirection)
+			output <- prometheus.MustNewConstMetric(description, prometheus.CounterValue, float64(first),
+				class.String(), firstDirection)
+			output <- prometheus.MustNewConstMetric(description, prometheus.CounterValue, float64(second),
+				class.String(), secondDirection)
 		}
 	}))
 }

@@ -47,8 +47,8 @@ func Open(dialer rpc.Dialer, settings config.Admin) (*Conn, error) {
 	}, nil
 }
 
-// SetRestoreEpochPinning, if isEnabled, makes all calls fail with tablet.ErrOtherRestoreEpoch once the metadata has been
-// restored since the client's first contact. It must precede the first call.
+// SetRestoreEpochPinning, if isEnabled, makes all calls fail with tablet.ErrOtherRestoreEpoch once the metadata has
+// been restored since the client's first contact. It must precede the first call.
 func (client *Conn) SetRestoreEpochPinning(isEnabled bool) {
 	client.Cluster.Router.SetRestoreEpochPinning(isEnabled)
 }
@@ -101,7 +101,9 @@ func (client *Conn) ListUnresponsiveNodes(ctx context.Context) ([]topology.NodeI
 	for probeCount := 1; probeCount < maxProbeCount && err == nil && len(unresponsive) > 0; probeCount++ {
 		var latest []topology.NodeID
 		latest, err = CallRoot(ctx, client, liveness.CheckNodes, 0)
-		unresponsive = slices.DeleteFunc(unresponsive, func(id topology.NodeID) bool { return !slices.Contains(latest, id) })
+		unresponsive = slices.DeleteFunc(unresponsive, func(id topology.NodeID) bool {
+			return !slices.Contains(latest, id)
+		})
 	}
 	return unresponsive, err
 }

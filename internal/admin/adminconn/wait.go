@@ -50,14 +50,15 @@ func (client *Conn) WaitUntil(ctx context.Context, check func() (pending string,
 			return err
 		}
 		interval := min(time.Since(startedAt)/pollAgeFraction, maxPollInterval)
-		if err := clock.Sleep(ctx, max(interval, minPollInterval, time.Duration(len(client.Cluster.GetMap().Nodes))*pollIntervalPerNode)); err != nil {
+		if err := clock.Sleep(ctx, max(interval, minPollInterval,
+			time.Duration(len(client.Cluster.GetMap().Nodes))*pollIntervalPerNode)); err != nil {
 			return fmt.Errorf("%s: %w", lastPending, err)
 		}
 	}
 }
 
-// BlockedTimeout is how long a wave or a rebalance stays blocked before a wait gives up. It covers the time in which the
-// map learns of freed space or a restarted node.
+// BlockedTimeout is how long a wave or a rebalance stays blocked before a wait gives up. It covers the time in which
+// the map learns of freed space or a restarted node.
 const BlockedTimeout = 3 * time.Second
 
 // BlockageTimer measures a blockage between the times of its observations, so a stale one does not prolong it.
@@ -160,7 +161,9 @@ func (client *Conn) WaitUntilReady(ctx context.Context, nodeNames []string) erro
 }
 
 // WaitForSummary polls the tablets under the latest map until check names nothing that is pending.
-func (client *Conn) WaitForSummary(ctx context.Context, check func(reporting.Summary) (pending string, err error)) error {
+func (client *Conn) WaitForSummary(
+	ctx context.Context, check func(reporting.Summary) (pending string, err error),
+) error {
 	// Collections that are requested after the first poll must not prolong the wait.
 	var collectionEpoch uint64
 	return client.WaitUntil(ctx, func() (string, error) {

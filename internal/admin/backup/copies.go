@@ -58,10 +58,14 @@ type foundRowRecord struct {
 }
 
 func (sought *soughtExtent) MarshalCBOR() ([]byte, error) {
-	record := soughtRecord{Extent: sought.extent, CopyExtent: sought.copyExtent, Tolerance: sought.tolerance, OwnTolerance: sought.ownTolerance}
+	record := soughtRecord{
+		Extent: sought.extent, CopyExtent: sought.copyExtent, Tolerance: sought.tolerance,
+		OwnTolerance: sought.ownTolerance,
+	}
 	if row := sought.copyRow; row != nil {
 		record.CopyRow = &foundRowRecord{
-			Address: row.RowAddress, Shape: row.shape, Tolerance: row.tolerance, TotalBytes: row.totalBytes, Holders: row.holders, IsAmbiguous: row.isAmbiguous,
+			Address: row.RowAddress, Shape: row.shape, Tolerance: row.tolerance, TotalBytes: row.totalBytes,
+			Holders: row.holders, IsAmbiguous: row.isAmbiguous,
 		}
 	}
 	return codec.TryEncode(record)
@@ -69,7 +73,10 @@ func (sought *soughtExtent) MarshalCBOR() ([]byte, error) {
 
 func (sought *soughtExtent) UnmarshalCBOR(encoded []byte) error {
 	record, err := codec.Decode[soughtRecord](encoded)
-	*sought = soughtExtent{extent: record.Extent, copyExtent: record.CopyExtent, tolerance: record.Tolerance, ownTolerance: record.OwnTolerance}
+	*sought = soughtExtent{
+		extent: record.Extent, copyExtent: record.CopyExtent, tolerance: record.Tolerance,
+		ownTolerance: record.OwnTolerance,
+	}
 	if row := record.CopyRow; row != nil {
 		sought.copyRow = &foundRow{row.Address, row.Shape, row.Tolerance, row.TotalBytes, row.Holders, row.IsAmbiguous}
 	}
@@ -90,9 +97,9 @@ type foundRow struct {
 
 // copySearch finds where the moves that followed a backup have put the extents of one tablet.
 //
-// It trusts an index only at a block of data slot 0 of a packed volume, where a builder puts no client's bytes that look
-// like one. It accepts a copy only if the whole row decodes from the nodes that have answered, and the copy matches both
-// its index and the digest of the extent in the backup.
+// It trusts an index only at a block of data slot 0 of a packed volume, where a builder puts no client's bytes that
+// look like one. It accepts a copy only if the whole row decodes from the nodes that have answered, and the copy
+// matches both its index and the digest of the extent in the backup.
 type copySearch struct {
 	*survey
 	dataSlots int
@@ -109,12 +116,15 @@ func (search *copySearch) searchVolumes(ctx context.Context, listedBlocks map[sh
 	return search.visitUnlistedRows(ctx, listedBlocks, search.offerMembers)
 }
 
-// listCopiedKeys adds the key of every member of an unlisted row to keys. It returns the part of listedBlocks whose volumes have such rows.
+// listCopiedKeys adds the key of every member of an unlisted row to keys. It returns the part of listedBlocks whose
+// volumes have such rows.
 func (search *copySearch) listCopiedKeys(
 	ctx context.Context, listedBlocks map[shard.VolumeID]shard.Ranges, keys *scratchTable[struct{}],
 ) (map[shard.VolumeID]shard.Ranges, error) {
 	destinations := map[shard.VolumeID]shard.Ranges{}
-	return destinations, search.visitUnlistedRows(ctx, listedBlocks, func(_ context.Context, found *foundRow, _ pack.StoredRow, index shard.RowIndex) error {
+	return destinations, search.visitUnlistedRows(ctx, listedBlocks, func(
+		_ context.Context, found *foundRow, _ pack.StoredRow, index shard.RowIndex,
+	) error {
 		for _, member := range index.Members {
 			if err := keys.putEntry(member.Key, struct{}{}); err != nil {
 				return err
@@ -127,7 +137,9 @@ func (search *copySearch) listCopiedKeys(
 	})
 }
 
-func (search *copySearch) visitUnlistedRows(ctx context.Context, listedBlocks map[shard.VolumeID]shard.Ranges, visitRow rowVisitor) error {
+func (search *copySearch) visitUnlistedRows(
+	ctx context.Context, listedBlocks map[shard.VolumeID]shard.Ranges, visitRow rowVisitor,
+) error {
 	searches, ctx := errgroup.WithContext(qos.WithClass(ctx, qos.ClassClient))
 	searches.SetLimit(volumeConcurrency)
 	for id, listed := range listedBlocks {
@@ -195,8 +207,11 @@ func (search *volumeSearch) searchBlocks(ctx context.Context, listed shard.Range
 	return nil
 }
 
-// listWrittenCandidates returns the blocks of window at which a row may start. It omits the holes that a copy has filled with zeros.
-func (search *volumeSearch) listWrittenCandidates(ctx context.Context, window shard.Ranges) (written shard.Ranges, err error) {
+// listWrittenCandidates returns the blocks of window at which a row may start. It omits the holes that a copy has
+// filled with zeros.
+func (search *volumeSearch) listWrittenCandidates(
+	ctx context.Context, window shard.Ranges,
+) (written shard.Ranges, err error) {
 	for index, file := range search.files[search.id] {
 		allocated := window.SubtractRanges(window.SubtractRanges(search.allocated[index]))
 		if !file.role.IsStored(1) || len(allocated) == 0 {
@@ -213,8 +228,8 @@ func (search *volumeSearch) listWrittenCandidates(ctx context.Context, window sh
 	return written, nil
 }
 
-// addSparseHoles counts the holes within blocks as allocated in each file of a row of usedSlots in which they match their checksums.
-// A copy of a file may store blocks of zeros as holes.
+// addSparseHoles counts the holes within blocks as allocated in each file of a row of usedSlots in which they match
+// their checksums. A copy of a file may store blocks of zeros as holes.
 func (search *volumeSearch) addSparseHoles(ctx context.Context, blocks shard.Range, usedSlots int) error {
 	for index, file := range search.files[search.id] {
 		if !file.role.IsStored(usedSlots) || containsRange(search.allocated[index], blocks) {
@@ -231,7 +246,9 @@ func (search *volumeSearch) addSparseHoles(ctx context.Context, blocks shard.Ran
 }
 
 // listHolders returns the files that hold all of blocks, in three forms.
-func (search *volumeSearch) listHolders(blocks shard.Range) (sources []storage.Location, shards []erasure.Shard, holders []bool) {
+func (search *volumeSearch) listHolders(
+	blocks shard.Range,
+) (sources []storage.Location, shards []erasure.Shard, holders []bool) {
 	for index, file := range search.files[search.id] {
 		holders = append(holders, containsRange(search.allocated[index], blocks))
 		if holders[index] {
@@ -241,9 +258,11 @@ func (search *volumeSearch) listHolders(blocks shard.Range) (sources []storage.L
 	return sources, shards, holders
 }
 
-// readRowPrefix reads blocks that the sources of row have allocated. A failure may be a transient error of their files, and
-// may hide the only copy of an extent, so it sets hasAbsentFiles.
-func (search *copySearch) readRowPrefix(ctx context.Context, row pack.StoredRow, byteCount int64) (data []byte, digest shard.RowDigest, err error) {
+// readRowPrefix reads blocks that the sources of row have allocated. A failure may be a transient error of their files,
+// and may hide the only copy of an extent, so it sets hasAbsentFiles.
+func (search *copySearch) readRowPrefix(
+	ctx context.Context, row pack.StoredRow, byteCount int64,
+) (data []byte, digest shard.RowDigest, err error) {
 	err = retryWhileUnavailable(ctx, func() (err error) {
 		data, digest, err = row.ReadPrefix(ctx, search.storage, byteCount)
 		return err
@@ -258,9 +277,9 @@ func (search *copySearch) readRowPrefix(ctx context.Context, row pack.StoredRow,
 type rowHeader struct {
 	shape     shard.RowShape
 	indexSize int64
-	// isAmbiguous means that the block was decoded on the assumption that some absent data slots are unused. If a torn row
-	// has used them, the result is a combination of a client's bytes, which can be chosen to pass the tag's 32-bit hash.
-	// Such a header may therefore neither hide later blocks nor fail the search.
+	// isAmbiguous means that the block was decoded on the assumption that some absent data slots are unused. If a torn
+	// row has used them, the result is a combination of a client's bytes, which can be chosen to pass the tag's 32-bit
+	// hash. Such a header may therefore neither hide later blocks nor fail the search.
 	isAmbiguous bool
 }
 
@@ -273,17 +292,22 @@ func (search *volumeSearch) readHeader(ctx context.Context, block int64) (header
 	return header, err
 }
 
-// readFirstSlot returns one block of data slot 0. A decode needs the row's used slot count, which only the header has. A count
-// that is too high decodes correctly if at all, so it tries the counts in falling order, down to the lowest that the holders allow.
+// readFirstSlot returns one block of data slot 0. A decode needs the row's used slot count, which only the header has.
+// A count that is too high decodes correctly if at all, so it tries the counts in falling order, down to the lowest
+// that the holders allow.
 func (search *volumeSearch) readFirstSlot(ctx context.Context, block int64) (data []byte, isAmbiguous bool, err error) {
 	readBlock := func(sources []storage.Location, usedSlots int) ([]byte, error) {
-		row := pack.StoredRow{Sources: sources, Block: block, Shape: shard.RowShape{ChunkBlocks: 1, UsedSlots: usedSlots}}
+		row := pack.StoredRow{
+			Sources: sources, Block: block, Shape: shard.RowShape{ChunkBlocks: 1, UsedSlots: usedSlots},
+		}
 		data, _, err := search.readRowPrefix(ctx, row, shard.BlockSize)
 		return data, err
 	}
 	blocks := shard.Range{Start: block, Count: 1}
 	sources, _, _ := search.listHolders(blocks)
-	if direct := slices.DeleteFunc(slices.Clone(sources), func(source storage.Location) bool { return source.Shard.Role != erasure.NewDataRole(0) }); len(direct) > 0 {
+	if direct := slices.DeleteFunc(slices.Clone(sources), func(source storage.Location) bool {
+		return source.Shard.Role != erasure.NewDataRole(0)
+	}); len(direct) > 0 {
 		if data, err := readBlock(direct, search.dataSlots); !errors.Is(err, errkind.Corrupt) {
 			return data, false, err
 		}
@@ -308,9 +332,11 @@ func (search *volumeSearch) readFirstSlot(ctx context.Context, block int64) (dat
 	return nil, false, errkind.Corrupt.Errorf("block %d cannot be decoded", block)
 }
 
-// hasIntactSourceOfNextSlot reports whether blocks are intact in one of sources that rows use from usedSlots+1 slots on.
-// A file system or a copy may have allocated them in a file that the row does not use.
-func (search *volumeSearch) hasIntactSourceOfNextSlot(ctx context.Context, sources []storage.Location, blocks shard.Range, usedSlots int) (bool, error) {
+// hasIntactSourceOfNextSlot reports whether blocks are intact in one of sources that rows use from usedSlots+1 slots
+// on. A file system or a copy may have allocated them in a file that the row does not use.
+func (search *volumeSearch) hasIntactSourceOfNextSlot(
+	ctx context.Context, sources []storage.Location, blocks shard.Range, usedSlots int,
+) (bool, error) {
 	for _, source := range sources {
 		if role := source.Shard.Role; role.IsStored(usedSlots) || !role.IsStored(usedSlots+1) {
 			continue
@@ -326,7 +352,8 @@ func (search *volumeSearch) hasIntactSourceOfNextSlot(ctx context.Context, sourc
 func (search *volumeSearch) searchRow(ctx context.Context, block int64, header rowHeader) error {
 	shape := header.shape
 	if shape.UsedSlots > search.dataSlots {
-		return errkind.Corrupt.Errorf("the row at block %d has %d of %d data slots", block, shape.UsedSlots, search.dataSlots)
+		return errkind.Corrupt.Errorf("the row at block %d has %d of %d data slots", block, shape.UsedSlots,
+			search.dataSlots)
 	}
 	blocks := shard.Range{Start: block, Count: shape.ChunkBlocks}
 	if err := search.addSparseHoles(ctx, blocks, shape.UsedSlots); err != nil {
@@ -354,7 +381,9 @@ func (search *volumeSearch) searchRow(ctx context.Context, block int64, header r
 }
 
 // offerMembers reads the whole row only if it is a better position for one of its members.
-func (search *copySearch) offerMembers(ctx context.Context, found *foundRow, stored pack.StoredRow, index shard.RowIndex) error {
+func (search *copySearch) offerMembers(
+	ctx context.Context, found *foundRow, stored pack.StoredRow, index shard.RowIndex,
+) error {
 	if isImproved, err := search.isAnyMemberImproved(index.Members, found); !isImproved {
 		return err
 	}
@@ -368,7 +397,8 @@ func (search *copySearch) offerMembers(ctx context.Context, found *foundRow, sto
 	for position, extent := range index.GetExtents(found.Volume, found.Block, digest) {
 		member := index.Members[position]
 		sought, isSought, err := search.sought.getEntry(member.Key)
-		if copied := data[member.Offset:][:member.Length]; isSought && shard.ComputeMemberChecksum(copied) == member.Checksum &&
+		if copied := data[member.Offset:][:member.Length]; isSought &&
+			shard.ComputeMemberChecksum(copied) == member.Checksum &&
 			(pack.Member{Key: member.Key, Extent: sought.extent}).MatchesBytes(copied, search.dataSlots) {
 			err = search.offerCopy(member.Key, found, extent)
 		}
@@ -381,7 +411,8 @@ func (search *copySearch) offerMembers(ctx context.Context, found *foundRow, sto
 
 func (search *copySearch) isAnyMemberImproved(members []shard.Member, found *foundRow) (bool, error) {
 	for _, member := range members {
-		if sought, isSought, err := search.sought.getEntry(member.Key); err != nil || isSought && sought.isImprovedBy(found) {
+		if sought, isSought, err := search.sought.getEntry(member.Key); err != nil ||
+			isSought && sought.isImprovedBy(found) {
 			return isSought, err
 		}
 	}
@@ -403,8 +434,9 @@ func (search *copySearch) offerCopy(key []byte, found *foundRow, extent shard.Ex
 	return search.sought.putEntry(key, sought)
 }
 
-// isImprovedBy prefers the later of two equally redundant copies, so that the result does not depend on the order of the search.
-// An ambiguous copy ranks below the other copies, but not below the extent's own row, which has not been read and may be corrupt.
+// isImprovedBy prefers the later of two equally redundant copies, so that the result does not depend on the order of
+// the search. An ambiguous copy ranks below the other copies, but not below the extent's own row, which has not been
+// read and may be corrupt.
 func (sought *soughtExtent) isImprovedBy(found *foundRow) bool {
 	switch {
 	case sought.copyRow != nil && sought.copyRow.isAmbiguous != found.isAmbiguous:

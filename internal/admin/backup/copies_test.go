@@ -62,22 +62,30 @@ type testVolume struct {
 func newTestVolume(t *testing.T, basis erasure.Basis, profile erasure.Profile) *testVolume {
 	credentials := rpctest.NewCredentials(t)
 	volume := &testVolume{
-		t: t, ctx: qos.WithClass(t.Context(), qos.ClassClient), code: erasure.Code{DataSlots: 12, ParitySlots: 3, Basis: basis},
-		client: rpctest.StartEndpoint(t, credentials, topology.Peer{ID: 1000}).Client, nodes: nodeSet{}, random: rand.NewChaCha8([32]byte{}),
+		t: t, ctx: qos.WithClass(t.Context(), qos.ClassClient),
+		code:   erasure.Code{DataSlots: 12, ParitySlots: 3, Basis: basis},
+		client: rpctest.StartEndpoint(t, credentials, topology.Peer{ID: 1000}).Client, nodes: nodeSet{},
+		random:  rand.NewChaCha8([32]byte{}),
 		scratch: newTestScratchDatabase(t),
 	}
 	for slot := range 15 {
-		endpoint, disk := rpctest.StartEndpoint(t, credentials, topology.Peer{ID: topology.NodeID(slot + 1)}), memfs.New()
+		endpoint, disk := rpctest.StartEndpoint(t, credentials,
+			topology.Peer{ID: topology.NodeID(slot + 1)}), memfs.New()
 		store, err := shardstore.Open(shardstore.Options{Directory: shardDirectory, FileSystem: disk})
 		require.NoError(t, err)
 		t.Cleanup(func() { _ = store.Close() })
-		shardservice.Register(endpoint.Server, endpoint.Client, endpoint.Peer.ID, store, shardservice.NewLineageGuard(storage.Lineage{}, nil))
-		info := cluster.NodeInfo{ID: endpoint.Peer.ID, Address: endpoint.Peer.Address, Roles: []config.Role{config.RoleStorage}}
-		volume.nodes[info.ID], volume.disks, volume.stores = membership.RestoreState{Info: info}, append(volume.disks, disk), append(volume.stores, store)
+		shardservice.Register(endpoint.Server, endpoint.Client, endpoint.Peer.ID, store,
+			shardservice.NewLineageGuard(storage.Lineage{}, nil))
+		info := cluster.NodeInfo{
+			ID: endpoint.Peer.ID, Address: endpoint.Peer.Address, Roles: []config.Role{config.RoleStorage},
+		}
+		volume.nodes[info.ID], volume.disks, volume.stores = membership.RestoreState{Info: info}, append(volume.disks,
+			disk), append(volume.stores, store)
 	}
 	for number, role := range volume.code.ListRoles(profile) {
 		peer := volume.nodes[topology.NodeID(volume.code.GetSlot(role)+1)].Info.GetPeer()
-		volume.shards = append(volume.shards, storage.Location{Shard: shard.ID{Volume: packedVolume, Number: uint32(number), Role: role}, Peer: peer})
+		volume.shards = append(volume.shards,
+			storage.Location{Shard: shard.ID{Volume: packedVolume, Number: uint32(number), Role: role}, Peer: peer})
 	}
 	return volume
 }
@@ -103,7 +111,10 @@ func (volume *testVolume) encodeRow(members []testMember, block int64) (shard.Ro
 	var entries []shard.Member
 	var contents []byte
 	for _, member := range members {
-		entries = append(entries, shard.Member{Key: []byte(member.key), Length: int64(len(member.content)), Checksum: shard.ComputeMemberChecksum(member.content)})
+		entries = append(entries, shard.Member{
+			Key: []byte(member.key), Length: int64(len(member.content)),
+			Checksum: shard.ComputeMemberChecksum(member.content),
+		})
 		contents = append(contents, member.content...)
 	}
 	index, err := shard.PlanMovedRow(entries, volume.code.DataSlots, testChunkSize)
@@ -117,14 +128,16 @@ func (volume *testVolume) appendRow(members []testMember) []shard.Extent {
 }
 
 func (volume *testVolume) appendBytes(index shard.RowIndex, data []byte) []shard.Extent {
-	chunks, ranges := shard.AllocateBuffers(index.Shape.UsedSlots, index.Shape.ChunkBlocks), shard.NewRanges(volume.nextBlock, index.Shape.ChunkBlocks)
+	chunks, ranges := shard.AllocateBuffers(index.Shape.UsedSlots, index.Shape.ChunkBlocks), shard.NewRanges(
+		volume.nextBlock, index.Shape.ChunkBlocks)
 	for _, chunk := range chunks {
 		clear(chunk)
 		data = data[copy(chunk.GetPayload(), data):]
 	}
 	writes, _ := storage.EncodeRow(volume.shards, ranges, chunks)
 	for peer, write := range writes {
-		require.NoError(volume.t, shardclient.New(volume.client).WriteShards(volume.ctx, peer, write.Shards, ranges, write.Buffers))
+		require.NoError(volume.t,
+			shardclient.New(volume.client).WriteShards(volume.ctx, peer, write.Shards, ranges, write.Buffers))
 	}
 	volume.nextBlock += index.Shape.ChunkBlocks
 	return index.GetExtents(packedVolume, ranges[0].Start, shard.ComputeRowDigest(chunks))
@@ -140,7 +153,9 @@ func (volume *testVolume) punchBlock(block int64, slots ...int) {
 }
 
 // searchCopies seeks members as extents of records format 1, which have no digest, unless adjust changes them.
-func (volume *testVolume) searchCopies(members []testMember, adjust func(*soughtExtent), missingSlots ...int) (copies []shard.Extent, err error) {
+func (volume *testVolume) searchCopies(
+	members []testMember, adjust func(*soughtExtent), missingSlots ...int,
+) (copies []shard.Extent, err error) {
 	nodes := nodeSet{}
 	for id, node := range volume.nodes {
 		if !slices.Contains(missingSlots, int(id)-1) {
@@ -149,7 +164,9 @@ func (volume *testVolume) searchCopies(members []testMember, adjust func(*sought
 	}
 	found, err := newSurvey(volume.ctx, volume.client, nodes)
 	require.NoError(volume.t, err)
-	search := &copySearch{survey: found, dataSlots: volume.code.DataSlots, sought: newScratchTable[*soughtExtent](volume.scratch)}
+	search := &copySearch{
+		survey: found, dataSlots: volume.code.DataSlots, sought: newScratchTable[*soughtExtent](volume.scratch),
+	}
 	for _, member := range members {
 		sought := &soughtExtent{extent: shard.Extent{Length: int64(len(member.content))}, tolerance: -1}
 		if adjust != nil {
@@ -183,7 +200,8 @@ func TestCopiesAreFoundWithoutAnyThreeNodes(t *testing.T) {
 			t.Run(string(basis)+"/"+profile.String(), func(t *testing.T) {
 				t.Parallel()
 				volume := newTestVolume(t, basis, profile)
-				// The rows use 1 to 12 data slots. The last but one has an index of several chunks, and the last a large member.
+				// The rows use 1 to 12 data slots. The last but one has an index of several chunks, and the last a
+				// large member.
 				var rows [][]testMember
 				for memberCount := 1; memberCount <= 13; memberCount++ {
 					rows = append(rows, volume.newMembers(memberCount, testChunkSize-100))
@@ -193,7 +211,9 @@ func TestCopiesAreFoundWithoutAnyThreeNodes(t *testing.T) {
 				for _, members := range rows {
 					extents = append(extents, volume.appendRow(members)...)
 				}
-				for _, missingSlots := range [][]int{nil, {0}, {0, 1, 2}, {0, 12, 13}, {0, 6, 14}, {0, 10, 11}, {12, 13, 14}} {
+				for _, missingSlots := range [][]int{
+					nil, {0}, {0, 1, 2}, {0, 12, 13}, {0, 6, 14}, {0, 10, 11}, {12, 13, 14},
+				} {
 					volume.requireCopies(slices.Concat(rows...), extents, missingSlots...)
 				}
 			})
@@ -247,10 +267,12 @@ func TestCopyWithOtherBytesIsRefused(t *testing.T) {
 
 	copies, err := volume.searchCopies(members, func(sought *soughtExtent) { sought.extent = extents[0] })
 	require.NoError(t, err)
-	require.Equal(t, []shard.Extent{extents[0], {}, {}}, copies, "only the first member has the checksum that the backup expects")
+	require.Equal(t, []shard.Extent{extents[0], {}, {}}, copies,
+		"only the first member has the checksum that the backup expects")
 }
 
-// A builder keeps a false index out of data slot 0. This one is in slot 1, and the other slots are zeros, so the first parity has it too.
+// A builder keeps a false index out of data slot 0. This one is in slot 1, and the other slots are zeros, so the first
+// parity has it too.
 func TestIndexWithinAnObjectIsIgnored(t *testing.T) {
 	volume := newTestVolume(t, erasure.Nested, wideProfile)
 	victim := volume.newMembers(1, 100)
@@ -293,7 +315,8 @@ func TestProfileIsInferredFromFiles(t *testing.T) {
 		require.Equal(t, wideProfile, inferProfile(code, listFiles(wideProfile), wideProfile, 15))
 		require.Equal(t, narrowProfile, inferProfile(code, listFiles(wideProfile), narrowProfile, 15))
 		require.Equal(t, narrowProfile, inferProfile(code, listFiles(narrowProfile, wideProfile), wideProfile, 15))
-		require.Equal(t, wideProfile, inferProfile(code, listFiles(lowProfile), wideProfile, 15), "the node of the third parity may be missing")
+		require.Equal(t, wideProfile, inferProfile(code, listFiles(lowProfile), wideProfile, 15),
+			"the node of the third parity may be missing")
 		require.Equal(t, wideProfile, inferProfile(code, listFiles(wideProfile), lowProfile, 15))
 		require.Equal(t, narrowProfile, inferProfile(code, listFiles(wideProfile)[:1], wideProfile, 14))
 	}
@@ -306,15 +329,20 @@ func TestShardsAreInferredFromFiles(t *testing.T) {
 	volume.Profile = narrowProfile
 	firstNumber := volume.ShardCount
 	data, whole, half := erasure.NewDataRole, erasure.NewParityRole(0, 0, 12), erasure.NewParityRole(0, 6, 12)
-	// Slot 0 has been repaired, the repair of slot 1 is unfinished, and the two shards of a parity slot are on different nodes.
-	files := []shardFile{{1, 0, data(0)}, {21, 20, data(0)}, {2, 1, data(1)}, {22, 21, data(1)}, {13, 13, half}, {23, 22, whole}}
+	// Slot 0 has been repaired, the repair of slot 1 is unfinished, and the two shards of a parity slot are on
+	// different nodes.
+	files := []shardFile{
+		{1, 0, data(0)}, {21, 20, data(0)}, {2, 1, data(1)}, {22, 21, data(1)}, {13, 13, half}, {23, 22, whole},
+	}
 	inferShards(&volume, files, []*foundRow{{holders: []bool{true, true, true, false, true, true}}}, placeholder)
-	require.Equal(t, []topology.NodeID{21, 2, 99, 99, 99, 99, 99, 99, 99, 99, 99, 99, 23, 99, 99}, volume.ListSlotNodes())
+	require.Equal(t, []topology.NodeID{21, 2, 99, 99, 99, 99, 99, 99, 99, 99, 99, 99, 23, 99, 99},
+		volume.ListSlotNodes())
 	numbers := map[uint32]bool{}
 	for _, entry := range volume.ListAllShards() {
 		numbers[entry.Number] = true
 		require.Less(t, entry.Number, volume.ShardCount)
-		require.Equal(t, entry.Number < firstNumber, slices.Contains(files, shardFile{entry.Node, entry.Number, entry.Role}))
+		require.Equal(t, entry.Number < firstNumber,
+			slices.Contains(files, shardFile{entry.Node, entry.Number, entry.Role}))
 	}
 	require.Len(t, numbers, 18+3)
 	require.Len(t, volume.Retiring, 3)
@@ -345,21 +373,34 @@ func TestCopiesAreFoundInFilesThatStoreZerosAsHoles(t *testing.T) {
 }
 
 func TestOnlyPunchedBlocksAreEvidenceOfALostRow(t *testing.T) {
-	// Each key has one character for each of the 4 shards of a row: punched, on a missing node, with a device error, or stored as a hole.
-	for states, isExpectedLost := range map[string]bool{"....": true, "???.": true, "???e": false, "..?e": true, "ssss": false, ".sss": false} {
-		volume := &volumemeta.Volume{ID: shard.NewVolumeID(1, 1), Code: metadata.NewDefaultSettings().Code, Profile: wideProfile}
+	// Each key has one character for each of the 4 shards of a row: punched, on a missing node, with a device error, or
+	// stored as a hole.
+	for states, isExpectedLost := range map[string]bool{
+		"....": true, "???.": true, "???e": false, "..?e": true, "ssss": false, ".sss": false,
+	} {
+		volume := &volumemeta.Volume{
+			ID: shard.NewVolumeID(1, 1), Code: metadata.NewDefaultSettings().Code, Profile: wideProfile,
+		}
 		s := &tabletSurvey{
-			survey: &survey{nodes: nodeSet{}, files: map[shard.VolumeID][]shardFile{}}, volumes: map[shard.VolumeID]*volumemeta.Volume{volume.ID: volume},
-			inspectVolume: func(shard.VolumeID) ([]shard.Ranges, error) { return make([]shard.Ranges, len(states)), nil },
-			verifyBlock:   func(file storage.Location, _ int64) (bool, error) { return states[file.Shard.Number] == 's', nil },
-			impairedRows:  newScratchTable[impairedRow](newTestScratchDatabase(t)),
+			survey:  &survey{nodes: nodeSet{}, files: map[shard.VolumeID][]shardFile{}},
+			volumes: map[shard.VolumeID]*volumemeta.Volume{volume.ID: volume},
+			inspectVolume: func(shard.VolumeID) ([]shard.Ranges, error) {
+				return make([]shard.Ranges, len(states)), nil
+			},
+			verifyBlock: func(file storage.Location, _ int64) (bool, error) {
+				return states[file.Shard.Number] == 's', nil
+			},
+			impairedRows: newScratchTable[impairedRow](newTestScratchDatabase(t)),
 		}
 		for _, role := range volume.Code.ListRoles(wideProfile) {
 			if !role.IsStored(1) {
 				continue
 			}
-			entry := volumemeta.Shard{Number: uint32(len(volume.Shards)), Role: role, Node: topology.NodeID(len(volume.Shards) + 1)}
-			if volume.Shards = append(volume.Shards, entry); states[entry.Number] != '?' {
+			entry := volumemeta.Shard{
+				Number: uint32(len(volume.Shards)), Role: role, Node: topology.NodeID(len(volume.Shards) + 1),
+			}
+			volume.Shards = append(volume.Shards, entry)
+			if states[entry.Number] != '?' {
 				s.nodes[entry.Node] = membership.RestoreState{}
 				s.addFiles(entry.Node, []shard.ID{volume.GetShardID(entry)})
 			}
@@ -376,8 +417,9 @@ func TestOnlyPunchedBlocksAreEvidenceOfALostRow(t *testing.T) {
 	}
 }
 
-// forgeBlocks returns the contents of data slots 0 to 5 at block. Their XOR, tags included, is a valid block of slot 0 that
-// starts with prefix. Slots 2 and 3 are equal, as are 4 and 5, so a birthday search over the two pairs matches the 32-bit hash.
+// forgeBlocks returns the contents of data slots 0 to 5 at block. Their XOR, tags included, is a valid block of slot 0
+// that starts with prefix. Slots 2 and 3 are equal, as are 4 and 5, so a birthday search over the two pairs matches the
+// 32-bit hash.
 func forgeBlocks(prefix []byte, block int64) [][]byte {
 	newBlock := func(counter uint32) []byte {
 		return binary.LittleEndian.AppendUint32(make([]byte, 0, shard.BlockSize), counter)[:shard.BlockSize]
@@ -404,8 +446,9 @@ func forgeBlocks(prefix []byte, block int64) [][]byte {
 	}
 }
 
-// appendForgery writes a valid 6+3 row of one object, and punches its first block, and its second block in punchedSlots.
-// The first parity of that second block then decodes, with a used slot count of 1, to the index of members after edit.
+// appendForgery writes a valid 6+3 row of one object, and punches its first block, and its second block in
+// punchedSlots. The first parity of that second block then decodes, with a used slot count of 1, to the index of
+// members after edit.
 func (volume *testVolume) appendForgery(members []testMember, edit func(index []byte), punchedSlots []int) {
 	block := volume.nextBlock + 1
 	_, forged := volume.encodeRow(members, block)
@@ -413,7 +456,8 @@ func (volume *testVolume) appendForgery(members []testMember, edit func(index []
 	carrier := []testMember{{"carrier", make([]byte, 12*testChunkSize-1000)}}
 	index, _ := volume.encodeRow(carrier, 0)
 	for slot, payload := range forgeBlocks(forged, block) {
-		copy(carrier[0].content[int64(slot)*index.Shape.GetChunkSize()+shard.BlockSize-index.Members[0].Offset:], payload)
+		copy(carrier[0].content[int64(slot)*index.Shape.GetChunkSize()+shard.BlockSize-index.Members[0].Offset:],
+			payload)
 	}
 	volume.appendRow(carrier)
 	volume.punchBlock(block-1, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14)

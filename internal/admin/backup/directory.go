@@ -81,7 +81,8 @@ func Open(directory string) (*Backup, error) {
 	backup, path := &Backup{directory: directory}, filepath.Join(directory, manifestFileName)
 	encoded, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, errkind.NotFound.Errorf("directory %s holds no complete backup: %s does not exist", directory, manifestFileName)
+		return nil, errkind.NotFound.Errorf("directory %s holds no complete backup: %s does not exist", directory,
+			manifestFileName)
 	} else if err != nil {
 		return nil, err
 	}
@@ -89,13 +90,15 @@ func Open(directory string) (*Backup, error) {
 		return nil, errkind.Corrupt.Errorf("parse %s: %w", path, err)
 	}
 	if backup.FormatVersion != formatVersion {
-		return nil, errkind.Invalid.Errorf("%s has format %d, and this binary reads format %d", path, backup.FormatVersion, formatVersion)
+		return nil, errkind.Invalid.Errorf("%s has format %d, and this binary reads format %d", path,
+			backup.FormatVersion, formatVersion)
 	}
 	if err := backup.verifyFiles(); err != nil {
 		return backup, err
 	}
 	if stale := backup.audit.StaleHomes; len(stale) > 0 {
-		return backup, errkind.Corrupt.Errorf("in the backup in %s, tablets %v lack the data of committed objects", directory, stale)
+		return backup, errkind.Corrupt.Errorf("in the backup in %s, tablets %v lack the data of committed objects",
+			directory, stale)
 	}
 	return backup, nil
 }
@@ -116,12 +119,15 @@ func (backup *Backup) verifyFiles() error {
 	if err := backup.visitRecords(metadata.RootTablet, backup.addRootRecord); err != nil {
 		return err
 	}
-	if config := backup.clusterMap.Config; config == nil || config.FormatVersion < cluster.MinFormatVersion || config.FormatVersion > cluster.FormatVersion {
-		return errkind.Invalid.Errorf("the backup in %s has no records of format %d to %d", backup.directory, cluster.MinFormatVersion, cluster.FormatVersion)
+	if config := backup.clusterMap.Config; config == nil || config.FormatVersion < cluster.MinFormatVersion ||
+		config.FormatVersion > cluster.FormatVersion {
+		return errkind.Invalid.Errorf("the backup in %s has no records of format %d to %d", backup.directory,
+			cluster.MinFormatVersion, cluster.FormatVersion)
 	}
 	for _, entry := range backup.clusterMap.Tablets {
 		if _, exists := backup.Files[entry.ID]; entry.IsReady && !exists {
-			return errkind.Corrupt.Errorf("the backup in %s lacks tablet %d, which its cluster map lists", backup.directory, entry.ID)
+			return errkind.Corrupt.Errorf("the backup in %s lacks tablet %d, which its cluster map lists",
+				backup.directory, entry.ID)
 		}
 	}
 	return backup.auditSnapshots()
@@ -190,7 +196,8 @@ func (backup *Backup) readFile(id tablet.ID, read func(io.Reader) error) error {
 	case actual.SizeBytes != expected.SizeBytes:
 		return errkind.Corrupt.Errorf("%s has %d bytes, expected %d", file.Name(), actual.SizeBytes, expected.SizeBytes)
 	case actual != expected:
-		return errkind.Corrupt.Errorf("%s has the SHA-256 checksum %s, expected %s", file.Name(), actual.SHA256, expected.SHA256)
+		return errkind.Corrupt.Errorf("%s has the SHA-256 checksum %s, expected %s", file.Name(), actual.SHA256,
+			expected.SHA256)
 	}
 	return nil
 }

@@ -43,7 +43,8 @@ func (former formerCluster) checkFenced(missingStorageCount int) error {
 	addresses := slices.Compact(slices.Sorted(slices.Values(slices.Concat(servers, gateways))))
 	return errkind.Conflict.Errorf(
 		"the nodes at %s do not answer, and could keep acknowledging writes that the restored cluster would lack: "+
-			"start them with an empty metadata directory, or make sure that they stay off and pass --risk-losing-writes",
+			"start them with an empty metadata directory, or make sure that they stay off and pass "+
+			"--risk-losing-writes",
 		strings.Join(addresses, ", "))
 }
 

@@ -14,10 +14,13 @@ import (
 	"restripe/internal/tablet/table"
 )
 
-// restoreMoves follows the copy of a tablet's records. It points each extent whose row is impaired at a better copy, if a
-// move has made one, and counts the lost rows that remain.
+// restoreMoves follows the copy of a tablet's records. It points each extent whose row is impaired at a better copy, if
+// a move has made one, and counts the lost rows that remain.
 func (r *restorer) restoreMoves(ctx context.Context, id tablet.ID, survey *tabletSurvey) error {
-	search := &copySearch{survey: r.survey, dataSlots: r.clusterMap.Config.Settings.Code.DataSlots, sought: newScratchTable[*soughtExtent](r.scratch)}
+	search := &copySearch{
+		survey: r.survey, dataSlots: r.clusterMap.Config.Settings.Code.DataSlots,
+		sought: newScratchTable[*soughtExtent](r.scratch),
+	}
 	copiedKeys, verifiedRows := newScratchTable[struct{}](r.scratch), newScratchTable[struct{}](r.scratch)
 	destinations, err := search.listCopiedKeys(ctx, survey.listedPackedBlocks, copiedKeys)
 	if err != nil || len(destinations) == 0 && !survey.impairedRows.hasEntries.Load() {
@@ -35,7 +38,8 @@ func (r *restorer) restoreMoves(ctx context.Context, id tablet.ID, survey *table
 		if err != nil {
 			return err
 		}
-		impaired, isImpaired, err := survey.impairedRows.getEntry(encodeRowAddress(volumemeta.GetRowAddress(member.Extent)))
+		impaired, isImpaired, err := survey.impairedRows.getEntry(
+			encodeRowAddress(volumemeta.GetRowAddress(member.Extent)))
 		if !isImpaired {
 			return err
 		}
@@ -53,7 +57,8 @@ func (r *restorer) restoreMoves(ctx context.Context, id tablet.ID, survey *table
 			return survey.countRowIfLost(volumemeta.GetRowAddress(sought.extent))
 		}
 		r.survey.movedExtentCount.Add(1)
-		return copies.putEntry(table.AppendInteger(encodeRowAddress(sought.copyRow.RowAddress), sought.copyExtent.Offset), chosenCopy{Key: key, Sought: sought})
+		return copies.putEntry(table.AppendInteger(encodeRowAddress(sought.copyRow.RowAddress),
+			sought.copyExtent.Offset), chosenCopy{Key: key, Sought: sought})
 	})
 	if err != nil || !copies.hasEntries.Load() {
 		return err
@@ -68,7 +73,8 @@ type chosenCopy struct {
 	Sought *soughtExtent
 }
 
-// countRowIfLost adds a lost row to lostRowCount. It clears the row's IsLost, so that its other members do not count it again.
+// countRowIfLost adds a lost row to lostRowCount. It clears the row's IsLost, so that its other members do not count it
+// again.
 func (s *tabletSurvey) countRowIfLost(address volumemeta.RowAddress) error {
 	impaired, _, err := s.impairedRows.getEntry(encodeRowAddress(address))
 	if !impaired.IsLost {
@@ -79,8 +85,11 @@ func (s *tabletSurvey) countRowIfLost(address volumemeta.RowAddress) error {
 	return s.impairedRows.putEntry(encodeRowAddress(address), impaired)
 }
 
-// storeChosenCopies requires at least one copy, and keys that sort by volume, block and offset. It holds those of one volume in memory.
-func (r *restorer) storeChosenCopies(ctx context.Context, survey *tabletSurvey, copies *scratchTable[chosenCopy]) error {
+// storeChosenCopies requires at least one copy, and keys that sort by volume, block and offset. It holds those of one
+// volume in memory.
+func (r *restorer) storeChosenCopies(
+	ctx context.Context, survey *tabletSurvey, copies *scratchTable[chosenCopy],
+) error {
 	var rows []*foundRow
 	members := map[*foundRow][]volumemeta.MovedMember{}
 	err := copies.visitEntries(func(_ []byte, chosen chosenCopy) error {
@@ -96,7 +105,10 @@ func (r *restorer) storeChosenCopies(ctx context.Context, survey *tabletSurvey, 
 			rows = append(rows, row)
 		}
 		row = rows[len(rows)-1]
-		members[row] = append(members[row], volumemeta.MovedMember{Member: volumemeta.Member{Key: chosen.Key, Extent: chosen.Sought.extent}, NewExtent: chosen.Sought.copyExtent})
+		members[row] = append(members[row], volumemeta.MovedMember{
+			Member:    volumemeta.Member{Key: chosen.Key, Extent: chosen.Sought.extent},
+			NewExtent: chosen.Sought.copyExtent,
+		})
 		return nil
 	})
 	if err != nil {
@@ -105,8 +117,11 @@ func (r *restorer) storeChosenCopies(ctx context.Context, survey *tabletSurvey, 
 	return r.storeRecoveredRows(ctx, survey, rows, members)
 }
 
-// storeRecoveredRows takes the rows of one volume. Each is a transaction of its own, and they share counters of old rows, so they commit in turn.
-func (r *restorer) storeRecoveredRows(ctx context.Context, survey *tabletSurvey, rows []*foundRow, members map[*foundRow][]volumemeta.MovedMember) error {
+// storeRecoveredRows takes the rows of one volume. Each is a transaction of its own, and they share counters of old
+// rows, so they commit in turn.
+func (r *restorer) storeRecoveredRows(
+	ctx context.Context, survey *tabletSurvey, rows []*foundRow, members map[*foundRow][]volumemeta.MovedMember,
+) error {
 	id := rows[0].Volume
 	var batch metadata.RestoreBatch
 	volume, isListed := survey.volumes[id]
@@ -121,7 +136,9 @@ func (r *restorer) storeRecoveredRows(ctx context.Context, survey *tabletSurvey,
 		}
 		batch.RecoveredVolume = nil
 		for index, file := range r.survey.files[id] {
-			if row.holders[index] && slices.ContainsFunc(volume.Shards, func(entry volumemeta.Shard) bool { return entry.Number == file.number }) {
+			if row.holders[index] && slices.ContainsFunc(volume.Shards, func(entry volumemeta.Shard) bool {
+				return entry.Number == file.number
+			}) {
 				r.survey.unknownBlockCount.Add(-row.shape.ChunkBlocks)
 			}
 		}
@@ -141,7 +158,9 @@ func (r *restorer) newRecoveredVolume(id shard.VolumeID, rows []*foundRow) *volu
 	}
 	volume.Profile = inferProfile(volume.Code, files, r.getPolicyProfile(files), r.countStorageNodes())
 	inferShards(&volume, files, rows, r.placeholderNode)
-	if slices.ContainsFunc(volume.Shards, func(entry volumemeta.Shard) bool { return entry.Node == r.placeholderNode }) {
+	if slices.ContainsFunc(volume.Shards, func(entry volumemeta.Shard) bool {
+		return entry.Node == r.placeholderNode
+	}) {
 		r.volumeNodes.Store(r.placeholderNode, struct{}{})
 	}
 	return &volume
@@ -150,7 +169,8 @@ func (r *restorer) newRecoveredVolume(id shard.VolumeID, rows []*foundRow) *volu
 // getPolicyProfile returns the profile that the backup's policies ask of a volume on the nodes of files.
 func (r *restorer) getPolicyProfile(files []shardFile) (profile erasure.Profile) {
 	for _, file := range files {
-		profile = cluster.CombineProfiles(profile, r.clusterMap.Config.GetPolicy(r.survey.nodes[file.node].Info.Cohort).Profile)
+		profile = cluster.CombineProfiles(profile,
+			r.clusterMap.Config.GetPolicy(r.survey.nodes[file.node].Info.Cohort).Profile)
 	}
 	return profile
 }

@@ -47,11 +47,14 @@ func runOnNodes[Node any](ctx context.Context, nodes []Node, task func(context.C
 	return calls.Wait()
 }
 
-// inspectNodes adds the nodes at addresses to nodes. It returns the error of addNode, or else that of a node that has not answered.
+// inspectNodes adds the nodes at addresses to nodes. It returns the error of addNode, or else that of a node that has
+// not answered.
 func inspectNodes(ctx context.Context, client *rpc.Client, addresses []string, nodes nodeSet) error {
 	var mutex sync.Mutex
 	var duplicateErr error
-	err := runOnNodes(ctx, slices.Compact(slices.Sorted(slices.Values(addresses))), func(ctx context.Context, address string) error {
+	err := runOnNodes(ctx, slices.Compact(slices.Sorted(slices.Values(addresses))), func(
+		ctx context.Context, address string,
+	) error {
 		state, err := membership.InspectNode.Call(ctx, client, topology.Peer{Address: address}, metadata.Empty{})
 		if err != nil {
 			return fmt.Errorf("node %s: %w", address, err)
@@ -64,10 +67,12 @@ func inspectNodes(ctx context.Context, client *rpc.Client, addresses []string, n
 	return cmp.Or(duplicateErr, err)
 }
 
-// addNode fails with membership.ErrDuplicateNode if the set has the node's ID at another address, since either disk may be the older one.
+// addNode fails with membership.ErrDuplicateNode if the set has the node's ID at another address, since either disk may
+// be the older one.
 func (nodes nodeSet) addNode(state membership.RestoreState) error {
 	if other, exists := nodes[state.Info.ID]; exists && other.Info.Address != state.Info.Address {
-		return membership.ErrDuplicateNode.Errorf("the servers at %s and %s have the same node ID: stop the one with the older directory", other.Info.Address, state.Info.Address)
+		return membership.ErrDuplicateNode.Errorf("the servers at %s and %s have the same node ID: stop the one "+
+			"with the older directory", other.Info.Address, state.Info.Address)
 	}
 	nodes[state.Info.ID] = state
 	return nil
@@ -110,7 +115,8 @@ func findNodes(ctx context.Context, client *rpc.Client, seeds nodeSet, backupNod
 		for peer := range nodes.listAnnouncedNodes() {
 			addresses = append(addresses, peer.Address)
 		}
-		if addresses = slices.DeleteFunc(addresses, func(address string) bool { return isInspected[address] }); len(addresses) == 0 {
+		addresses = slices.DeleteFunc(addresses, func(address string) bool { return isInspected[address] })
+		if len(addresses) == 0 {
 			return nodes, cmp.Or(ctx.Err(), nodes.requireUnusedServers())
 		}
 		if err := inspectNodes(ctx, client, addresses, nodes); errors.Is(err, membership.ErrDuplicateNode) {
@@ -128,7 +134,8 @@ func (nodes nodeSet) excludeRemovedNodes(removedIDs []topology.NodeID, seeds nod
 	isRemoved := map[topology.NodeID]bool{}
 	for _, id := range removedIDs {
 		if seed, isSeed := seeds[id]; isSeed {
-			return errkind.Invalid.Errorf("seed %s was removed from the cluster before the backup: empty its whole directory, or omit it from the seeds", seed.Info.Address)
+			return errkind.Invalid.Errorf("seed %s was removed from the cluster before the backup: empty its whole "+
+				"directory, or omit it from the seeds", seed.Info.Address)
 		}
 		isRemoved[id] = true
 	}
@@ -210,20 +217,23 @@ func (nodes nodeSet) requireUnusedServers() error {
 	return nil
 }
 
-// requireDistinctNames fails if two nodes have one name, because membership.FinishRestore could register only one of them.
+// requireDistinctNames fails if two nodes have one name, because membership.FinishRestore could register only one of
+// them.
 func (nodes nodeSet) requireDistinctNames() error {
 	infos := nodes.listInfos()
 	for index := 1; index < len(infos); index++ {
 		if previous, info := infos[index-1], infos[index]; previous.Name == info.Name {
-			return errkind.Conflict.Errorf("the servers at %s and %s have the same name %q: stop the one that was replaced, or rename one, and repeat the command",
+			return errkind.Conflict.Errorf("the servers at %s and %s have the same name %q: stop the one that was "+
+				"replaced, or rename one, and repeat the command",
 				previous.Address, info.Address, info.Name)
 		}
 	}
 	return nil
 }
 
-// listMissingNodes returns the names of the backup's storage nodes whose disks have not answered, and the addresses of such announced
-// nodes. It fails if they are more than maxMissingCount, or no minority of the backup's: some node must have seen the epoch of every earlier restore.
+// listMissingNodes returns the names of the backup's storage nodes whose disks have not answered, and the addresses of
+// such announced nodes. It fails if they are more than maxMissingCount, or no minority of the backup's: some node must
+// have seen the epoch of every earlier restore.
 func (nodes nodeSet) listMissingNodes(backupNodes []cluster.Node, maxMissingCount int) (names []string, err error) {
 	storageCount, laterAddresses := 0, map[topology.NodeID]string{}
 	for peer := range nodes.listAnnouncedNodes() {
@@ -241,12 +251,14 @@ func (nodes nodeSet) listMissingNodes(backupNodes []cluster.Node, maxMissingCoun
 		}
 	}
 	slices.Sort(names)
-	description := fmt.Sprintf("%d of the backup's %d storage nodes are unreachable or have a new or failed disk (%s)", len(names), storageCount, strings.Join(names, ", "))
+	description := fmt.Sprintf("%d of the backup's %d storage nodes are unreachable or have a new or failed disk (%s)",
+		len(names), storageCount, strings.Join(names, ", "))
 	if len(names) > 0 && 2*len(names) >= storageCount {
 		return names, errkind.Unavailable.Errorf("%s, and a restore needs a majority", description)
 	}
 	if addresses := slices.Sorted(maps.Values(laterAddresses)); len(addresses) > 0 {
-		names, description = append(names, addresses...), description+", and so are later ones at "+strings.Join(addresses, ", ")
+		names, description = append(names, addresses...), description+", and so are later ones at "+strings.Join(
+			addresses, ", ")
 	}
 	if len(names) > maxMissingCount {
 		err = errkind.Unavailable.Errorf("%s: start them, or pass --max-missing-nodes %d", description, len(names))
@@ -267,8 +279,12 @@ func (nodes nodeSet) selectEpoch(backupEpoch volumemeta.RestoreEpoch) (volumemet
 }
 
 // beginEpoch records epoch on the nodes with the metadata role, or on all others.
-func (nodes nodeSet) beginEpoch(ctx context.Context, client *rpc.Client, epoch volumemeta.RestoreEpoch, hasMetadataRole bool) error {
-	infos := slices.DeleteFunc(nodes.listInfos(), func(info cluster.NodeInfo) bool { return info.HasRole(config.RoleMetadata) != hasMetadataRole })
+func (nodes nodeSet) beginEpoch(
+	ctx context.Context, client *rpc.Client, epoch volumemeta.RestoreEpoch, hasMetadataRole bool,
+) error {
+	infos := slices.DeleteFunc(nodes.listInfos(), func(info cluster.NodeInfo) bool {
+		return info.HasRole(config.RoleMetadata) != hasMetadataRole
+	})
 	var unconfirmedCount atomic.Int64
 	return runOnNodes(ctx, infos, func(callCtx context.Context, info cluster.NodeInfo) (err error) {
 		mayBeApplied := false
@@ -282,7 +298,8 @@ func (nodes nodeSet) beginEpoch(ctx context.Context, client *rpc.Client, epoch v
 		} else {
 			_, err = sendEpoch(callCtx)
 		}
-		// A claim whose reply was lost may be that of a concurrent restore. Only one of them has the replies of most nodes.
+		// A claim whose reply was lost may be that of a concurrent restore. Only one of them has the replies of most
+		// nodes.
 		if mayBeApplied && errors.Is(err, membership.ErrEpochBegun) && 2*int(unconfirmedCount.Add(1)) < len(nodes) {
 			return nil
 		}

@@ -25,7 +25,8 @@ func TestClaimToleratesLostRepliesOfAMinority(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
 	}
-	lostReplyErr, begunErr := errkind.Unavailable.Errorf("injected error"), membership.ErrEpochBegun.Errorf("injected error")
+	lostReplyErr, begunErr := errkind.Unavailable.Errorf("injected error"), membership.ErrEpochBegun.Errorf(
+		"injected error")
 	for name, testCase := range map[string]struct {
 		firstResults []error
 		expectedErr  error
@@ -39,17 +40,22 @@ func TestClaimToleratesLostRepliesOfAMinority(t *testing.T) {
 			for index, firstResult := range testCase.firstResults {
 				endpoint := rpctest.StartEndpoint(t, credentials, topology.Peer{ID: topology.NodeID(index + 1)})
 				var isClaimed atomic.Bool
-				membership.BeginRestore.Handle(endpoint.Server, func(context.Context, volumemeta.RestoreEpoch) (metadata.Empty, error) {
+				membership.BeginRestore.Handle(endpoint.Server, func(
+					context.Context, volumemeta.RestoreEpoch,
+				) (metadata.Empty, error) {
 					if isClaimed.Swap(true) {
 						return metadata.Empty{}, begunErr
 					}
 					return metadata.Empty{}, firstResult
 				})
-				info := cluster.NodeInfo{ID: endpoint.Peer.ID, Address: endpoint.Peer.Address, Roles: []config.Role{config.RoleMetadata}}
+				info := cluster.NodeInfo{
+					ID: endpoint.Peer.ID, Address: endpoint.Peer.Address, Roles: []config.Role{config.RoleMetadata},
+				}
 				nodes[info.ID] = membership.RestoreState{Info: info}
 			}
 			client := rpctest.StartEndpoint(t, credentials, topology.Peer{ID: 1000}).Client
-			require.ErrorIs(t, nodes.beginEpoch(qos.WithClass(t.Context(), qos.ClassControl), client, 1, true), testCase.expectedErr)
+			require.ErrorIs(t, nodes.beginEpoch(qos.WithClass(t.Context(), qos.ClassControl), client, 1, true),
+				testCase.expectedErr)
 		})
 	}
 }
@@ -86,7 +92,9 @@ func TestRestoreIsRefusedWhileTheFormerClusterCouldServe(t *testing.T) {
 			root := cluster.NewTabletRecord(0, newMembership(ids{1, 2, 3, 4, 5, 6, 7, 8}))
 			backupMap, reached := cluster.Delta{Config: &cluster.Config{}, Tablets: []cluster.Tablet{root}}, nodeSet{}
 			for id := topology.NodeID(1); id <= gatewayID; id++ {
-				info := cluster.NodeInfo{ID: id, Address: newPeer(id).Address, Roles: []config.Role{config.RoleMetadata}}
+				info := cluster.NodeInfo{
+					ID: id, Address: newPeer(id).Address, Roles: []config.Role{config.RoleMetadata},
+				}
 				if id == gatewayID {
 					info.Roles = []config.Role{config.RoleGateway}
 				}
@@ -95,7 +103,9 @@ func TestRestoreIsRefusedWhileTheFormerClusterCouldServe(t *testing.T) {
 					info.ID += 100
 				}
 				if !slices.Contains(test.unresponsive, id) {
-					reached[info.ID] = membership.RestoreState{Info: info, RootMembership: newMembership(test.laterRoot)}
+					reached[info.ID] = membership.RestoreState{
+						Info: info, RootMembership: newMembership(test.laterRoot),
+					}
 				}
 			}
 			err := newFormerCluster(backupMap, reached).checkFenced(test.missingStorageCount)
@@ -124,7 +134,8 @@ func TestFailedRestoreDoesNotAdviseEmptyingTheServersOfAnother(t *testing.T) {
 		{2, errkind.Unavailable, "empty the metadata servers again before the next attempt"},
 	} {
 		r := &restorer{rpc: seed.Client, epoch: testCase.epoch}
-		remedy := r.describeRecoveryStep(qos.WithClass(t.Context(), qos.ClassControl), []string{seed.Peer.Address}, testCase.kind.Errorf("injected error"))
+		remedy := r.describeRecoveryStep(qos.WithClass(t.Context(), qos.ClassControl), []string{seed.Peer.Address},
+			testCase.kind.Errorf("injected error"))
 		require.Contains(t, remedy, testCase.expectedRecoveryStep)
 	}
 }

@@ -17,14 +17,16 @@ const (
 	retryInterval = 500 * time.Millisecond
 )
 
-// retryWhileUnavailable repeats call, which must be idempotent, until outageTimeout after its first errkind.Unavailable.
+// retryWhileUnavailable repeats call, which must be idempotent, until outageTimeout after its first
+// errkind.Unavailable.
 func retryWhileUnavailable(ctx context.Context, call func() error) error {
 	err := call()
 	if !errors.Is(err, errkind.Unavailable) || ctx.Err() != nil {
 		return err
 	}
 	slog.Warn("the restore is waiting for a node", "timeout", outageTimeout, "error", err)
-	for deadline := time.Now().Add(outageTimeout); errors.Is(err, errkind.Unavailable) && clock.Sleep(ctx, retryInterval) == nil; err = call() {
+	for deadline := time.Now().Add(outageTimeout); errors.Is(err, errkind.Unavailable) &&
+		clock.Sleep(ctx, retryInterval) == nil; err = call() {
 		if time.Now().After(deadline) {
 			return fmt.Errorf("after retries for %s: %w", outageTimeout, err)
 		}

@@ -20,15 +20,20 @@ import (
 
 func TestRetriesEndAtOutageTimeoutOrOtherError(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		for kind, expectedDuration := range map[errkind.Kind]time.Duration{errkind.Unavailable: outageTimeout + retryInterval, errkind.Corrupt: 0} {
+		for kind, expectedDuration := range map[errkind.Kind]time.Duration{
+			errkind.Unavailable: outageTimeout + retryInterval, errkind.Corrupt: 0,
+		} {
 			startedAt := time.Now()
-			require.ErrorIs(t, retryWhileUnavailable(t.Context(), func() error { return kind.Errorf("injected error") }), kind)
+			require.ErrorIs(t, retryWhileUnavailable(t.Context(), func() error {
+				return kind.Errorf("injected error")
+			}), kind)
 			require.Equal(t, expectedDuration, time.Since(startedAt))
 		}
 	})
 }
 
-// startProxyWithOutage returns the address of a proxy to target, which closes all connections for a second after the first.
+// startProxyWithOutage returns the address of a proxy to target, which closes all connections for a second after the
+// first.
 func startProxyWithOutage(t *testing.T, target string) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
@@ -70,7 +75,10 @@ func TestSurveyCallsWaitForUnreachableNode(t *testing.T) {
 			return err
 		},
 		"read": func(ctx context.Context, search *volumeSearch, file storage.Location) error {
-			_, _, err := search.readRowPrefix(ctx, pack.StoredRow{Sources: []storage.Location{file}, Shape: shard.RowShape{ChunkBlocks: 1, UsedSlots: 1}}, 1)
+			_, _, err := search.readRowPrefix(ctx,
+				pack.StoredRow{
+					Sources: []storage.Location{file}, Shape: shard.RowShape{ChunkBlocks: 1, UsedSlots: 1},
+				}, 1)
 			return err
 		},
 	} {
@@ -83,7 +91,10 @@ func TestSurveyCallsWaitForUnreachableNode(t *testing.T) {
 			require.NoError(t, err)
 			node.Info.Address = startProxyWithOutage(t, node.Info.Address)
 			found.nodes[1] = node
-			search := &volumeSearch{copySearch: &copySearch{survey: found}, id: packedVolume, allocated: []shard.Ranges{shard.NewRanges(0, 1)}}
+			search := &volumeSearch{
+				copySearch: &copySearch{survey: found}, id: packedVolume,
+				allocated: []shard.Ranges{shard.NewRanges(0, 1)},
+			}
 			require.NoError(t, call(volume.ctx, search, found.locateFile(packedVolume, found.files[packedVolume][0])))
 		})
 	}

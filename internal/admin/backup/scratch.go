@@ -43,12 +43,15 @@ func createScratchDatabase() (*scratchDatabase, error) {
 	}
 	scratch := &scratchDatabase{directory: directory}
 	options := &pebble.Options{
-		DisableWAL: true, MemTableSize: scratchMemTableBytes, MemTableStopWritesThreshold: 4, CacheSize: scratchCacheBytes, MaxOpenFiles: 256,
-		Logger: scratchLogger{pebble.DefaultLogger}, EventListener: &pebble.EventListener{BackgroundError: func(err error) { scratch.failure.Store(&err) }},
+		DisableWAL: true, MemTableSize: scratchMemTableBytes, MemTableStopWritesThreshold: 4,
+		CacheSize: scratchCacheBytes, MaxOpenFiles: 256,
+		Logger:        scratchLogger{pebble.DefaultLogger},
+		EventListener: &pebble.EventListener{BackgroundError: func(err error) { scratch.failure.Store(&err) }},
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	if scratch.database, err = pebble.Open(directory, options); err != nil {
-		return nil, errors.Join(fmt.Errorf("create a temporary database in %s: %w", directory, err), os.RemoveAll(directory))
+		return nil, errors.Join(fmt.Errorf("create a temporary database in %s: %w", directory, err),
+			os.RemoveAll(directory))
 	}
 	return scratch, nil
 }
@@ -70,12 +73,16 @@ type scratchTable[Value any] struct {
 
 func newScratchTable[Value any](scratch *scratchDatabase) *scratchTable[Value] {
 	number := scratch.tableCount.Add(1)
-	return &scratchTable[Value]{scratch: scratch, prefix: binary.BigEndian.AppendUint32(nil, number), upperBound: binary.BigEndian.AppendUint32(nil, number+1)}
+	return &scratchTable[Value]{
+		scratch: scratch, prefix: binary.BigEndian.AppendUint32(nil, number),
+		upperBound: binary.BigEndian.AppendUint32(nil, number+1),
+	}
 }
 
 func (table *scratchTable[Value]) putEntry(key []byte, value Value) error {
 	if failure := table.scratch.failure.Load(); failure != nil {
-		return fmt.Errorf("write the temporary database in %s, whose parent TMPDIR selects: %w", table.scratch.directory, *failure)
+		return fmt.Errorf("write the temporary database in %s, whose parent TMPDIR selects: %w",
+			table.scratch.directory, *failure)
 	}
 	table.hasEntries.Store(true)
 	return table.scratch.database.Set(slices.Concat(table.prefix, key), codec.Encode(value), pebble.NoSync)
@@ -95,7 +102,9 @@ func (table *scratchTable[Value]) getEntry(key []byte) (value Value, exists bool
 
 // visitEntries calls visit in key order, until it fails.
 func (table *scratchTable[Value]) visitEntries(visit func(key []byte, value Value) error) error {
-	iterator, err := table.scratch.database.NewIter(&pebble.IterOptions{LowerBound: table.prefix, UpperBound: table.upperBound})
+	iterator, err := table.scratch.database.NewIter(&pebble.IterOptions{
+		LowerBound: table.prefix, UpperBound: table.upperBound,
+	})
 	if err != nil {
 		return err
 	}

@@ -50,7 +50,8 @@ func TestRowIsLostOnlyIfNoReturningNodeCanHelp(t *testing.T) {
 				}
 			}
 		}
-		require.Equal(t, testCase.isLost, estimateTolerance(listed, holders, testCase.usedSlots, reachedNodes) < 0, testCase)
+		require.Equal(t, testCase.isLost, estimateTolerance(listed, holders, testCase.usedSlots, reachedNodes) < 0,
+			testCase)
 	}
 }
 
@@ -59,7 +60,8 @@ func TestContainsRangeAgreesWithSubtraction(t *testing.T) {
 	for start := range int64(12) {
 		for count := int64(1); count < 6; count++ {
 			expected := len(shard.NewRanges(start, count).SubtractRanges(ranges)) == 0
-			require.Equal(t, expected, containsRange(ranges, shard.Range{Start: start, Count: count}), "start %d, count %d", start, count)
+			require.Equal(t, expected, containsRange(ranges, shard.Range{Start: start, Count: count}),
+				"start %d, count %d", start, count)
 		}
 	}
 }
@@ -116,7 +118,9 @@ func TestCorruptBlockLowersTheToleranceOfACopiedRow(t *testing.T) {
 	require.NoError(t, err)
 	s := &tabletSurvey{
 		survey: found, impairedRows: newScratchTable[impairedRow](volume.scratch),
-		volumes: map[shard.VolumeID]*volumemeta.Volume{packedVolume: {ID: packedVolume, Code: volume.code, Profile: wideProfile}},
+		volumes: map[shard.VolumeID]*volumemeta.Volume{
+			packedVolume: {ID: packedVolume, Code: volume.code, Profile: wideProfile},
+		},
 	}
 	require.NoError(t, s.verifyCopiedRow(volume.ctx, extent, newScratchTable[struct{}](volume.scratch)))
 	impaired, _, err := s.impairedRows.getEntry(encodeRowAddress(volumemeta.GetRowAddress(extent)))
@@ -148,7 +152,10 @@ func TestInferredSlotsOfAStripeHaveDistinctNodes(t *testing.T) {
 	volume.Profile = narrowProfile
 	data, parity := erasure.NewDataRole, erasure.NewParityRole(0, 0, 12)
 	// Node 1 has files of both stripes, node 2 a copy of one of them, and node 3 data and parity.
-	files := []shardFile{{1, 0, data(0)}, {1, 21, data(1)}, {2, 1, data(1)}, {1, 22, data(2)}, {1, 6, data(6)}, {3, 7, data(7)}, {3, 12, parity}}
+	files := []shardFile{
+		{1, 0, data(0)}, {1, 21, data(1)}, {2, 1, data(1)}, {1, 22, data(2)}, {1, 6, data(6)}, {3, 7, data(7)},
+		{3, 12, parity},
+	}
 	inferShards(&volume, files, nil, 99)
 	require.Equal(t, []topology.NodeID{1, 2, 99, 99, 99, 99, 1, 3, 99, 99, 99, 99, 99, 99, 99}, volume.ListSlotNodes())
 	require.Len(t, volume.Retiring, 3)
@@ -166,7 +173,8 @@ func TestRestoreMemoryIsIndependentOfTheMovedRows(t *testing.T) {
 	scratch := newTestScratchDatabase(t)
 	search := &copySearch{sought: newScratchTable[*soughtExtent](scratch)}
 	s := &tabletSurvey{
-		survey: &survey{}, volumes: map[shard.VolumeID]*volumemeta.Volume{volume.ID: volume}, impairedRows: newScratchTable[impairedRow](scratch),
+		survey: &survey{}, volumes: map[shard.VolumeID]*volumemeta.Volume{volume.ID: volume},
+		impairedRows:  newScratchTable[impairedRow](scratch),
 		inspectVolume: func(shard.VolumeID) ([]shard.Ranges, error) { return nil, nil },
 	}
 	initialBytes := measureUnboundedHeapBytes(t, scratch)
@@ -175,7 +183,8 @@ func TestRestoreMemoryIsIndependentOfTheMovedRows(t *testing.T) {
 		require.NoError(t, err)
 		address := volumemeta.RowAddress{Volume: packedVolume, Block: block}
 		require.NoError(t, search.sought.putEntry(encodeRowAddress(address), &soughtExtent{tolerance: -1}))
-		require.NoError(t, search.offerCopy(encodeRowAddress(address), &foundRow{RowAddress: address}, shard.Extent{Volume: packedVolume, Block: block}))
+		require.NoError(t, search.offerCopy(encodeRowAddress(address), &foundRow{RowAddress: address},
+			shard.Extent{Volume: packedVolume, Block: block}))
 	}
 	require.Less(t, measureUnboundedHeapBytes(t, scratch)-initialBytes, float64(maxGrowthBytes))
 	runtime.KeepAlive(s)
@@ -184,9 +193,12 @@ func TestRestoreMemoryIsIndependentOfTheMovedRows(t *testing.T) {
 
 // pebbleBufferAllocators allocate the memtables and the cached blocks. They use the Go heap only without cgo, and in
 // half of the runs with the race detector.
-var pebbleBufferAllocators = []string{"github.com/cockroachdb/pebble/v2/internal/manual.New", "github.com/cockroachdb/pebble/v2/internal/cache.Alloc"}
+var pebbleBufferAllocators = []string{
+	"github.com/cockroachdb/pebble/v2/internal/manual.New", "github.com/cockroachdb/pebble/v2/internal/cache.Alloc",
+}
 
-// measureUnboundedHeapBytes returns the live heap without the allocations of pebbleBufferAllocators, which must be within their limits.
+// measureUnboundedHeapBytes returns the live heap without the allocations of pebbleBufferAllocators, which must be
+// within their limits.
 func measureUnboundedHeapBytes(t *testing.T, scratch *scratchDatabase) float64 {
 	// A flush or a compaction would allocate buffers between the two measurements.
 	require.Eventually(t, func() bool {

@@ -46,7 +46,8 @@ func (client *Client) loadIssuer(directory string) (*config.Issuer, string, erro
 	if errors.Is(err, fs.ErrNotExist) {
 		err = errkind.NotFound.Errorf("%s has no %s: pass its directory as --dir", directory, config.AuthorityFileName)
 	} else if err == nil && !slices.Contains(trusted, issuer.GetCurrentName()) {
-		err = errkind.Invalid.Errorf("%s does not trust the authority in %s: one of them is outdated, or of another cluster",
+		err = errkind.Invalid.Errorf("%s does not trust the authority in %s: one of them is outdated, or of another "+
+			"cluster",
 			client.CredentialsFile, directory)
 	}
 	return issuer, directory, err

@@ -22,8 +22,8 @@ import (
 )
 
 const (
-	// tabletsPerServer spreads the leaders evenly, and holds 200 million objects for each server and its 120 storage nodes.
-	// A listing calls every tablet of its bucket, so more would make small buckets expensive.
+	// tabletsPerServer spreads the leaders evenly, and holds 200 million objects for each server and its 120 storage
+	// nodes. A listing calls every tablet of its bucket, so more would make small buckets expensive.
 	tabletsPerServer = 4
 )
 
@@ -35,8 +35,9 @@ type InitRequest struct {
 	ScalesTabletCount bool
 }
 
-// SelectTabletCount derives the size of a cluster from its seeds, because the storage nodes join only after init. A cluster
-// is large if it has more dedicated metadata servers than GetBaseVoterCount. Any other keeps the count of its settings.
+// SelectTabletCount derives the size of a cluster from its seeds, because the storage nodes join only after init. A
+// cluster is large if it has more dedicated metadata servers than GetBaseVoterCount. Any other keeps the count of its
+// settings.
 func SelectTabletCount(clusterConfig cluster.Config, seeds []cluster.NodeInfo) int {
 	dedicatedCount := 0
 	for _, seed := range seeds {
@@ -56,7 +57,8 @@ func (client *Client) InitializeCluster(ctx context.Context, request InitRequest
 	if err := request.Settings.Validate(); err != nil {
 		return err
 	}
-	firstKey := access.NewKey(request.AccessKey, request.SecretKey, access.FirstCustomer, access.Grant{Bucket: access.AllBuckets, Rights: access.AllRights})
+	firstKey := access.NewKey(request.AccessKey, request.SecretKey, access.FirstCustomer,
+		access.Grant{Bucket: access.AllBuckets, Rights: access.AllRights})
 	masters, err := keyring.ReadMasterKeys(client.MasterKeyPath)
 	if err != nil {
 		return err
@@ -73,7 +75,8 @@ func (client *Client) InitializeCluster(ctx context.Context, request InitRequest
 			return err
 		}
 		if other, exists := draft.Nodes[reply.Info.ID]; exists && other.Address != reply.Info.Address {
-			return membership.ErrDuplicateNode.Errorf("seeds %s and %s have the same node ID: empty the directory that is a copy", other.Address, reply.Info.Address)
+			return membership.ErrDuplicateNode.Errorf("seeds %s and %s have the same node ID: empty the directory "+
+				"that is a copy", other.Address, reply.Info.Address)
 		}
 		initial.Nodes = append(initial.Nodes, reply.Info)
 		if reply.HasJoined {
@@ -91,7 +94,8 @@ func (client *Client) InitializeCluster(ctx context.Context, request InitRequest
 			if err := client.requireNoEarlierCluster(ctx); err != nil {
 				return "", err
 			}
-			if err := tablet.Bootstrap(ctx, client.Cluster.RPC, metadata.RootTablet, voterplan.PlaceMembers(draft, nil)); err != nil {
+			if err := tablet.Bootstrap(ctx, client.Cluster.RPC, metadata.RootTablet,
+				voterplan.PlaceMembers(draft, nil)); err != nil {
 				return "", err
 			}
 		}
@@ -114,11 +118,13 @@ func (client *Client) waitForSeed(ctx context.Context, address string) (reply li
 	err = client.WaitUntil(ctx, func() (string, error) {
 		probeCtx, cancel := context.WithTimeout(ctx, adminconn.ProbeTimeout)
 		defer cancel()
-		reply, err = liveness.ProbeNode.Call(probeCtx, client.Cluster.RPC, topology.Peer{Address: address}, liveness.ProbeRequest{})
+		reply, err = liveness.ProbeNode.Call(probeCtx, client.Cluster.RPC, topology.Peer{Address: address},
+			liveness.ProbeRequest{})
 		return "", err
 	})
 	if err != nil {
-		return reply, fmt.Errorf("seed %s does not answer; if its server has exited, its log has the cause: %w", address, err)
+		return reply, fmt.Errorf("seed %s does not answer; if its server has exited, its log has the cause: %w",
+			address, err)
 	}
 	if !reply.Info.HasRole(config.RoleMetadata) {
 		err = errkind.Invalid.Errorf("seed %s does not have the metadata role", address)
@@ -126,17 +132,20 @@ func (client *Client) waitForSeed(ctx context.Context, address string) (reply li
 	return reply, err
 }
 
-// requireNoEarlierCluster keeps a new cluster from issuing the identifiers of one that has lost all of its seeds' disks.
+// requireNoEarlierCluster keeps a new cluster from issuing the identifiers of one that has lost all of its seeds'
+// disks.
 func (client *Client) requireNoEarlierCluster(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, adminconn.ProbeTimeout*time.Duration(len(client.Seeds)))
 	defer cancel()
 	for _, address := range client.Seeds {
-		state, err := membership.InspectNode.Call(ctx, client.Cluster.RPC, topology.Peer{Address: address}, metadata.Empty{})
+		state, err := membership.InspectNode.Call(ctx, client.Cluster.RPC, topology.Peer{Address: address},
+			metadata.Empty{})
 		if err != nil {
 			return err
 		}
 		if len(state.AnnouncedNodes) > 0 {
-			return errkind.Conflict.Errorf("storage node %s belongs to this cluster, whose metadata is missing: use restripe metadata restore", state.AnnouncedNodes[0].Address)
+			return errkind.Conflict.Errorf("storage node %s belongs to this cluster, whose metadata is missing: use "+
+				"restripe metadata restore", state.AnnouncedNodes[0].Address)
 		}
 	}
 	return nil

@@ -36,7 +36,9 @@ func (client *Client) UpdateSettings(ctx context.Context, settings metadata.Sett
 
 // ChangeSettings applies change to the cluster's settings, again if another request has changed them meanwhile.
 // It returns the new settings once the nodes that are up enforce their caps.
-func (client *Client) ChangeSettings(ctx context.Context, change func(*metadata.Settings) error) (next metadata.Settings, err error) {
+func (client *Client) ChangeSettings(
+	ctx context.Context, change func(*metadata.Settings) error,
+) (next metadata.Settings, err error) {
 	hasSentChange := false
 	err = client.WaitUntil(ctx, func() (string, error) {
 		clusterMap, err := client.Cluster.SyncMap(ctx)
@@ -48,7 +50,8 @@ func (client *Client) ChangeSettings(ctx context.Context, change func(*metadata.
 			return "", err
 		}
 		hasSentChange = true
-		_, err = adminconn.CallRoot(ctx, client.Conn, coordinator.UpdateSettings, coordinator.SettingsChange{Expected: clusterMap.Settings, Next: next})
+		_, err = adminconn.CallRoot(ctx, client.Conn, coordinator.UpdateSettings,
+			coordinator.SettingsChange{Expected: clusterMap.Settings, Next: next})
 		if errors.Is(err, errkind.Conflict) {
 			return err.Error(), nil
 		}

@@ -66,7 +66,8 @@ func (client *Client) RevokeKey(ctx context.Context, accessKey string) (KeyRepor
 
 // SetGrant replaces the rights of a key on the bucket and prefix of grant.
 func (client *Client) SetGrant(ctx context.Context, accessKey string, grant access.Grant) (KeyReport, error) {
-	key, err := adminconn.CallRoot(ctx, client.Conn, access.SetGrant, access.GrantRequest{AccessKey: accessKey, Grant: grant})
+	key, err := adminconn.CallRoot(ctx, client.Conn, access.SetGrant,
+		access.GrantRequest{AccessKey: accessKey, Grant: grant})
 	return newKeyReport(key), err
 }
 

@@ -149,7 +149,8 @@ func (run *purge) abortUploads(ctx context.Context, bucket string) error {
 		aborts.SetLimit(purgeConcurrency)
 		for _, entry := range page.Entries {
 			aborts.Go(func() error {
-				err := run.store.AbortUpload(ctx, object.UploadAddress{Bucket: bucket, Key: entry.Key, ID: entry.Upload})
+				err := run.store.AbortUpload(ctx,
+					object.UploadAddress{Bucket: bucket, Key: entry.Key, ID: entry.Upload})
 				if err == nil {
 					run.updateReport(func(report *PurgeReport) { report.AbortedUploadCount++ })
 				} else if !errors.Is(err, metadata.ErrNoSuchUpload) {

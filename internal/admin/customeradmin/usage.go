@@ -73,7 +73,8 @@ func (client *Client) GetUsage(ctx context.Context, query UsageQuery) (*UsageRep
 		return nil, err
 	}
 	fetchDay := func(ctx context.Context, day usage.Day) ([]usage.DailyRecord, error) {
-		return adminconn.CallRoot(ctx, client.Conn, usage.GetActivity, usage.ActivityRequest{Day: day, Customer: query.Customer})
+		return adminconn.CallRoot(ctx, client.Conn, usage.GetActivity,
+			usage.ActivityRequest{Day: day, Customer: query.Customer})
 	}
 	var builder *usageBuilder
 	var records []usage.DailyRecord

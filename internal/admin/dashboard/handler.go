@@ -19,8 +19,10 @@ import (
 
 const (
 	// contentSecurityPolicy allows only the page's own files, and makes every assignment of markup from a script fail.
-	contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
-		"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'"
+	contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src " +
+		"'self'; " +
+		"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; " +
+		"trusted-types 'none'"
 	// nodeTimeout is below Prometheus's default scrape timeout, so that it records the reason.
 	nodeTimeout = 8 * time.Second
 )
@@ -60,7 +62,8 @@ func requireToken(token string, next http.Handler) http.HandlerFunc {
 		scheme, passed, _ := strings.Cut(request.Header.Get("Authorization"), " ")
 		if !strings.EqualFold(scheme, "Bearer") || subtle.ConstantTimeCompare([]byte(passed), []byte(token)) != 1 {
 			writer.Header().Set("WWW-Authenticate", "Bearer")
-			http.Error(writer, "expected the header Authorization: Bearer TOKEN, with the token of restripe dashboard", http.StatusUnauthorized)
+			http.Error(writer, "expected the header Authorization: Bearer TOKEN, with the token of restripe dashboard",
+				http.StatusUnauthorized)
 			return
 		}
 		next.ServeHTTP(writer, request)
@@ -95,7 +98,8 @@ func (monitor *Monitor) serveTargets(writer http.ResponseWriter, request *http.R
 	for _, group := range latest.Racks {
 		for _, entry := range group.Nodes {
 			groups = append(groups, map[string]any{"targets": []string{request.Host}, "labels": labels{
-				"__metrics_path__": "/metrics/nodes/" + entry.Name, "instance": entry.Name, "rack": group.Name, "cohort": entry.Cohort,
+				"__metrics_path__": "/metrics/nodes/" + entry.Name, "instance": entry.Name, "rack": group.Name,
+				"cohort": entry.Cohort,
 			}})
 		}
 	}

@@ -27,9 +27,12 @@ func TestDataNeedsToken(t *testing.T) {
 	monitor := NewMonitor(dashboardtest.NewSource(18, 6), time.Second)
 	require.Equal(t, http.StatusServiceUnavailable, fetchPath(monitor, "/api/targets", "Bearer secret").Code)
 	require.NoError(t, monitor.pollCluster(t.Context()))
-	for path, expectedStatus := range map[string]int{"/api/snapshot": 200, "/api/targets": 200, "/metrics": 200, "/metrics/nodes/absent": 404} {
+	for path, expectedStatus := range map[string]int{
+		"/api/snapshot": 200, "/api/targets": 200, "/metrics": 200, "/metrics/nodes/absent": 404,
+	} {
 		for _, authorization := range []string{"", "Bearer ", "Bearer secre", "Bearer secrets", "Basic secret"} {
-			require.Equal(t, http.StatusUnauthorized, fetchPath(monitor, path, authorization).Code, "%s with %q", path, authorization)
+			require.Equal(t, http.StatusUnauthorized, fetchPath(monitor, path, authorization).Code, "%s with %q", path,
+				authorization)
 		}
 		require.Equal(t, expectedStatus, fetchPath(monitor, path, "Bearer secret").Code, path)
 	}
@@ -45,7 +48,10 @@ func TestSeriesCountIsIndependentOfNodesAndRacks(t *testing.T) {
 		return fetchPath(monitor, "/metrics", "Bearer secret").Body.String()
 	}
 	text := scrapeCluster(4000, 33)
-	for _, line := range []string{"restripe_down_racks 1", `{cohort="old",state="maintenance"} 4`, `{cohort="old",state="draining"} 4`, `{cohort="new",state="down"} 61`} {
+	for _, line := range []string{
+		"restripe_down_racks 1", `{cohort="old",state="maintenance"} 4`, `{cohort="old",state="draining"} 4`,
+		`{cohort="new",state="down"} 61`,
+	} {
 		require.Contains(t, text, line+"\n")
 	}
 	require.Equal(t, strings.Count(scrapeCluster(18, 6), "\n"), strings.Count(text, "\n"))
@@ -60,8 +66,10 @@ func TestFailedPollKeepsSnapshotAndWithdrawsMetrics(t *testing.T) {
 	require.NoError(t, monitor.pollCluster(t.Context()))
 	source.Err = errors.New("no leader")
 	require.Error(t, monitor.pollCluster(t.Context()))
-	require.Regexp(t, `^{"error":"no leader".*node17`, fetchPath(monitor, "/api/snapshot", "Bearer secret").Body.String())
-	require.Regexp(t, `^(#.*\n)*restripe_cluster_reachable 0\n$`, fetchPath(monitor, "/metrics", "Bearer secret").Body.String())
+	require.Regexp(t, `^{"error":"no leader".*node17`,
+		fetchPath(monitor, "/api/snapshot", "Bearer secret").Body.String())
+	require.Regexp(t, `^(#.*\n)*restripe_cluster_reachable 0\n$`,
+		fetchPath(monitor, "/metrics", "Bearer secret").Body.String())
 	source.Err = nil
 	require.NoError(t, monitor.pollCluster(t.Context()))
 	require.Contains(t, fetchPath(monitor, "/metrics", "Bearer secret").Body.String(), "restripe_cluster_reachable 1\n")

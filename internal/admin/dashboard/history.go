@@ -66,15 +66,23 @@ func derivePoint(window []sample) point {
 	last := window[len(window)-1]
 	var reads telemetry.ReadLatency
 	reads.AddIncrease(last.reads, window[0].reads)
-	derived := point{Time: last.time, ReadP99Seconds: reads.EstimateQuantile(0.99), ReadCount: reads.CountReads(), RepairVolumeCount: last.repairVolumeCount}
-	if last.wave == nil || last.wave.State == waveadmin.ConversionFinished || last.wave.State == waveadmin.ConversionCancelled {
+	derived := point{
+		Time: last.time, ReadP99Seconds: reads.EstimateQuantile(0.99), ReadCount: reads.CountReads(),
+		RepairVolumeCount: last.repairVolumeCount,
+	}
+	if last.wave == nil || last.wave.State == waveadmin.ConversionFinished ||
+		last.wave.State == waveadmin.ConversionCancelled {
 		return derived
 	}
 	derived.CapBytesPerSecond = &last.capBytesPerSecond
-	first := window[slices.IndexFunc(window, func(entry sample) bool { return entry.wave != nil && entry.wave.WaveID == last.wave.WaveID })]
+	first := window[slices.IndexFunc(window, func(entry sample) bool {
+		return entry.wave != nil && entry.wave.WaveID == last.wave.WaveID
+	})]
 	if seconds := last.time.Sub(first.time).Seconds(); seconds > 0 {
-		derived.ConversionBytesPerSecond = new(float64(max(0, last.wave.Measured.NetworkBytes-first.wave.Measured.NetworkBytes)) / seconds)
-		if remaining := estimateRemainingSeconds(first.wave, last.wave, seconds); remaining > 0 && !math.IsInf(remaining, 1) {
+		derived.ConversionBytesPerSecond = new(
+			float64(max(0, last.wave.Measured.NetworkBytes-first.wave.Measured.NetworkBytes)) / seconds)
+		if remaining := estimateRemainingSeconds(first.wave, last.wave, seconds); remaining > 0 &&
+			!math.IsInf(remaining, 1) {
 			derived.RemainingSeconds = new(last.wave.Window.GetElapsedSeconds(last.time, remaining))
 		}
 	}
@@ -101,13 +109,15 @@ func estimateRemainingSeconds(earlier, later *waveadmin.ConversionReport, second
 		return seconds * float64(remaining) / float64(progress)
 	}
 	unconvertedBytes := later.LogicalBytes - later.ConvertedBytes
-	byVolumes := extrapolate(int64(later.RemainingVolumeCount), int64(earlier.RemainingVolumeCount-later.RemainingVolumeCount))
+	byVolumes := extrapolate(int64(later.RemainingVolumeCount),
+		int64(earlier.RemainingVolumeCount-later.RemainingVolumeCount))
 	byBytes, maxSeconds := extrapolate(unconvertedBytes, later.ConvertedBytes-earlier.ConvertedBytes), math.Inf(1)
 	if minimum := later.Minimum.NetworkBytes; minimum > 0 {
 		sentBytes := later.Measured.NetworkBytes - earlier.Measured.NetworkBytes
 		byBytes = extrapolate(minimum-later.Measured.NetworkBytes, sentBytes)
 		if unconvertedBytes > 0 {
-			maxSeconds = extrapolate(int64(float64(minimum)*float64(unconvertedBytes)/float64(later.LogicalBytes)), sentBytes)
+			maxSeconds = extrapolate(int64(float64(minimum)*float64(unconvertedBytes)/float64(later.LogicalBytes)),
+				sentBytes)
 		}
 	}
 	if math.IsInf(byVolumes, 1) && byBytes > 0 {

@@ -1,5 +1,5 @@
-// Package dashboard serves a cluster's web dashboard and Prometheus metrics. It polls the cluster at a fixed interval, so
-// the number of viewers and scrapers does not change the cluster's load.
+// Package dashboard serves a cluster's web dashboard and Prometheus metrics. It polls the cluster at a fixed interval,
+// so the number of viewers and scrapers does not change the cluster's load.
 package dashboard
 
 import (
@@ -17,7 +17,8 @@ import (
 )
 
 const (
-	// pollTimeout bounds one poll of the cluster. It exceeds the time after which a tablet without a leader counts as unavailable.
+	// pollTimeout bounds one poll of the cluster. It exceeds the time after which a tablet without a leader counts as
+	// unavailable.
 	pollTimeout   = 40 * time.Second
 	cohortTimeout = 5 * time.Second
 	// shownWaveCount includes the latest wave.
@@ -113,7 +114,8 @@ func (monitor *Monitor) collectSnapshot(ctx context.Context) (*snapshot, error) 
 	withoutNodes := *status
 	withoutNodes.Nodes = nil
 	next := &snapshot{
-		Status: &withoutNodes, ObservedAt: current.time, Racks: groupByRack(status.Nodes), nodes: status.Nodes, Cohorts: cohorts, CohortError: cohortFailure, History: points,
+		Status: &withoutNodes, ObservedAt: current.time, Racks: groupByRack(status.Nodes), nodes: status.Nodes,
+		Cohorts: cohorts, CohortError: cohortFailure, History: points,
 	}
 	next.EarlierWaves = monitor.listEarlierWaves(ctx, status.Conversion)
 	for _, node := range status.Nodes {
@@ -126,7 +128,9 @@ func (monitor *Monitor) collectSnapshot(ctx context.Context) (*snapshot, error) 
 }
 
 // listEarlierWaves asks the cluster only after the start of a wave. After a failure the next poll asks again.
-func (monitor *Monitor) listEarlierWaves(ctx context.Context, latest *waveadmin.ConversionReport) []*waveadmin.ConversionReport {
+func (monitor *Monitor) listEarlierWaves(
+	ctx context.Context, latest *waveadmin.ConversionReport,
+) []*waveadmin.ConversionReport {
 	if latest == nil {
 		return nil
 	}
@@ -140,8 +144,11 @@ func (monitor *Monitor) listEarlierWaves(ctx context.Context, latest *waveadmin.
 	return monitor.waves[1:]
 }
 
-// listCohorts asks nothing of tablets that have just failed to answer, which would delay the poll and add to their load.
-func (monitor *Monitor) listCohorts(ctx context.Context, status *statusadmin.Status) (cohorts []waveadmin.Cohort, failure string) {
+// listCohorts asks nothing of tablets that have just failed to answer, which would delay the poll and add to their
+// load.
+func (monitor *Monitor) listCohorts(
+	ctx context.Context, status *statusadmin.Status,
+) (cohorts []waveadmin.Cohort, failure string) {
 	for _, tablet := range status.Tablets {
 		if tablet.Leader == "" {
 			return nil, fmt.Sprintf("tablet %d did not answer", tablet.ID)

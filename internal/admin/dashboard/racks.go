@@ -55,10 +55,13 @@ func groupByRack(nodes []statusadmin.NodeStatus) (racks []rack) {
 	for _, status := range nodes {
 		state := getNodeState(status)
 		isStopped := state == stateMaintenance && status.State == stateDown
-		members[status.Rack] = append(members[status.Rack], node{status.Name, status.Cohort, state, status.Reason, isStopped, status.CapacityBytes, status.FreeBytes})
+		members[status.Rack] = append(members[status.Rack],
+			node{status.Name, status.Cohort, state, status.Reason, isStopped, status.CapacityBytes, status.FreeBytes})
 	}
 	for _, name := range slices.Sorted(maps.Keys(members)) {
-		racks = append(racks, rack{name, members[name], !slices.ContainsFunc(members[name], func(entry node) bool { return !entry.hasFailed() })})
+		racks = append(racks, rack{name, members[name], !slices.ContainsFunc(members[name], func(entry node) bool {
+			return !entry.hasFailed()
+		})})
 	}
 	return racks
 }

@@ -69,7 +69,10 @@ func Serve(ctx context.Context, source Source, options Options, output io.Writer
 	}
 	monitor := NewMonitor(source, options.Interval)
 	tasks.Go(func() { monitor.PollUntilDone(ctx) })
-	server := &http.Server{Handler: NewHandler(monitor, token), ReadTimeout: requestTimeout, WriteTimeout: requestTimeout, IdleTimeout: idleTimeout}
+	server := &http.Server{
+		Handler: NewHandler(monitor, token), ReadTimeout: requestTimeout, WriteTimeout: requestTimeout,
+		IdleTimeout: idleTimeout,
+	}
 	context.AfterFunc(ctx, func() { server.Close() })
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return err
@@ -77,7 +80,9 @@ func Serve(ctx context.Context, source Source, options Options, output io.Writer
 	return nil
 }
 
-func (options Options) openListener(ctx context.Context, tasks *sync.WaitGroup) (listener net.Listener, scheme string, err error) {
+func (options Options) openListener(
+	ctx context.Context, tasks *sync.WaitGroup,
+) (listener net.Listener, scheme string, err error) {
 	address, err := net.ResolveTCPAddr("tcp", options.ListenAddress)
 	switch {
 	case err != nil:
@@ -85,12 +90,14 @@ func (options Options) openListener(ctx context.Context, tasks *sync.WaitGroup) 
 	case options.CertificateFile == "" && options.KeyFile != "":
 		return nil, "", errkind.Invalid.Errorf("--key needs --certificate")
 	case options.CertificateFile == "" && !address.IP.IsLoopback():
-		return nil, "", errkind.Invalid.Errorf("--listen %q is not a loopback address, so it needs --certificate: the token would cross the network unencrypted", options.ListenAddress)
+		return nil, "", errkind.Invalid.Errorf("--listen %q is not a loopback address, so it needs --certificate: "+
+			"the token would cross the network unencrypted", options.ListenAddress)
 	case options.CertificateFile == "":
 		listener, err = net.Listen("tcp", address.String())
 		return listener, "http", err
 	}
-	certificates, err := certificate.NewReloader(options.CertificateFile, cmp.Or(options.KeyFile, options.CertificateFile))
+	certificates, err := certificate.NewReloader(options.CertificateFile,
+		cmp.Or(options.KeyFile, options.CertificateFile))
 	if err != nil {
 		return nil, "", err
 	}
@@ -113,7 +120,8 @@ func loadToken(path string) (string, error) {
 	}
 	token := strings.TrimSpace(string(content))
 	if !tokenPattern.MatchString(token) {
-		return "", errkind.Invalid.Errorf("token file %s must hold one line of at least 26 letters, digits or ._~+/=-: delete it to get a random token", path)
+		return "", errkind.Invalid.Errorf("token file %s must hold one line of at least 26 letters, digits or "+
+			"._~+/=-: delete it to get a random token", path)
 	}
 	return token, nil
 }

@@ -61,25 +61,33 @@ type usageMetric struct {
 }
 
 var usageMetrics = []usageMetric{
-	{"logical_bytes", "Bytes in all versions.", func(f *customeradmin.UsageFigures) float64 { return float64(f.LogicalBytes) }},
+	{"logical_bytes", "Bytes in all versions.", func(f *customeradmin.UsageFigures) float64 {
+		return float64(f.LogicalBytes)
+	}},
 	{
 		"versions",
 		"Versions, without delete markers.",
 		func(f *customeradmin.UsageFigures) float64 { return float64(f.VersionCount) },
 	},
-	{"part_bytes", "Bytes in unfinished uploads.", func(f *customeradmin.UsageFigures) float64 { return float64(f.PartBytes) }},
+	{"part_bytes", "Bytes in unfinished uploads.", func(f *customeradmin.UsageFigures) float64 {
+		return float64(f.PartBytes)
+	}},
 	{
 		"today_byte_seconds",
 		"Stored bytes times seconds, today.",
 		func(f *customeradmin.UsageFigures) float64 { return 3600 * f.ByteHours },
 	},
-	{"today_requests", "Requests today.", func(f *customeradmin.UsageFigures) float64 { return float64(f.RequestCount) }},
+	{"today_requests", "Requests today.", func(f *customeradmin.UsageFigures) float64 {
+		return float64(f.RequestCount)
+	}},
 	{
 		"today_ingress_bytes",
 		"Bytes received today.",
 		func(f *customeradmin.UsageFigures) float64 { return float64(f.IngressBytes) },
 	},
-	{"today_egress_bytes", "Bytes sent today.", func(f *customeradmin.UsageFigures) float64 { return float64(f.EgressBytes) }},
+	{"today_egress_bytes", "Bytes sent today.", func(f *customeradmin.UsageFigures) float64 {
+		return float64(f.EgressBytes)
+	}},
 }
 
 // usageCollector exports the customers or, because those are many more series, the buckets.

@@ -9,7 +9,9 @@ import (
 )
 
 func FuzzParseDamageCursor(f *testing.F) {
-	for _, text := range []string{"", "1-", "-", "gA", damageCursor{}.String(), damageCursor{Bucket: "a\x00"}.String()} {
+	for _, text := range []string{
+		"", "1-", "-", "gA", damageCursor{}.String(), damageCursor{Bucket: "a\x00"}.String(),
+	} {
 		f.Add(text)
 	}
 	f.Fuzz(func(t *testing.T, text string) {

@@ -41,7 +41,8 @@ func CheckScrubProgress(summary reporting.Summary) (pending string, err error) {
 		// Another attempt to decode the blocks follows each scrub.
 		return describe.FormatBacklog(summary.Repair, "repair or audit"), nil
 	}
-	return "", fmt.Errorf("%s cannot be decoded: see `restripe object damaged --unreadable`", english.Plural(int(summary.UndecodableBlockCount), "block", ""))
+	return "", fmt.Errorf("%s cannot be decoded: see `restripe object damaged --unreadable`",
+		english.Plural(int(summary.UndecodableBlockCount), "block", ""))
 }
 
 // CollectGarbage asks for everything that no reader needs to be reclaimed, without the garbage delay, and for all
@@ -83,7 +84,8 @@ func (client *Client) requestCollection(ctx context.Context, work coordinator.Wo
 		case summary.Collection.IsBlocked():
 			return "", errors.New(describe.FormatBacklog(summary.Collection, "garbage collection"))
 		case summary.Collection.VolumeCount > 0 && summary.Packing.MovingCount > 0:
-			return fmt.Sprintf("%s being packed or compacted", english.Plural(summary.Packing.MovingCount, "row is", "rows are")), nil
+			return fmt.Sprintf("%s being packed or compacted",
+				english.Plural(summary.Packing.MovingCount, "row is", "rows are")), nil
 		case summary.Collection.VolumeCount > 0:
 			return describe.FormatBacklog(summary.Collection, "garbage collection"), nil
 		case summary.CleanupCount > 0:
@@ -115,8 +117,8 @@ func (client *Client) waitForOutboxes(ctx context.Context) error {
 	})
 }
 
-// CheckPacking follows CollectGarbage, and returns the failure with which that has left moves undone, if any. It fails if that
-// failure has left deleted bytes in packed rows, which the caller has asked to erase.
+// CheckPacking follows CollectGarbage, and returns the failure with which that has left moves undone, if any. It fails
+// if that failure has left deleted bytes in packed rows, which the caller has asked to erase.
 func (client *Client) CheckPacking(ctx context.Context) (failure string, err error) {
 	var current reporting.Summary
 	err = client.WaitForSummary(ctx, func(summary reporting.Summary) (string, error) {
@@ -131,30 +133,35 @@ func (client *Client) CheckPacking(ctx context.Context) (failure string, err err
 	return failure, err
 }
 
-// checkDeletedBytes fails if a request has given up its moves while packed rows may hold deleted bytes. A request frees its own old
-// copies, so any others belong to later moves, which may have emptied the rows that it has left.
+// checkDeletedBytes fails if a request has given up its moves while packed rows may hold deleted bytes. A request frees
+// its own old copies, so any others belong to later moves, which may have emptied the rows that it has left.
 func checkDeletedBytes(summary reporting.Summary) error {
 	switch packing := summary.Packing; {
 	case packing.RequestFailure == "":
 	case packing.DeadBytes > 0:
-		return fmt.Errorf("%d bytes of deleted objects remain in packed rows, because packing or compaction is failing: %s", packing.DeadBytes, packing.RequestFailure)
+		return fmt.Errorf("%d bytes of deleted objects remain in packed rows, because packing or compaction is "+
+			"failing: %s", packing.DeadBytes, packing.RequestFailure)
 	case summary.PackedOldCopyBytes > 0:
-		return fmt.Errorf("deleted bytes may remain in packed rows that await their release, because packing or compaction has failed: %s", packing.RequestFailure)
+		return fmt.Errorf("deleted bytes may remain in packed rows that await their release, because packing or "+
+			"compaction has failed: %s", packing.RequestFailure)
 	}
 	return nil
 }
 
-// CheckErasure follows CollectGarbage. It fails if that had to skip files on nodes that are up, which may hold deleted bytes.
+// CheckErasure follows CollectGarbage. It fails if that had to skip files on nodes that are up, which may hold deleted
+// bytes.
 func (client *Client) CheckErasure(ctx context.Context) error {
 	clusterMap, err := client.Cluster.SyncMap(ctx)
 	if err != nil {
 		return err
 	}
 	if clusterMap.Restore.HasQuarantine {
-		return errors.New("the collection has skipped the quarantined shard files, so deleted bytes stay in them until `restripe metadata release-quarantine`")
+		return errors.New("the collection has skipped the quarantined shard files, so deleted bytes stay in them " +
+			"until `restripe metadata release-quarantine`")
 	}
 	if client.hasCollectedInQuarantine.Load() {
-		return errors.New("the quarantine was released during the collection, so deleted bytes may remain: repeat the command")
+		return errors.New("the quarantine was released during the collection, so deleted bytes may remain: repeat " +
+			"the command")
 	}
 	err = client.WaitForSummary(ctx, func(summary reporting.Summary) (string, error) {
 		hasKeptCopies, err := adminconn.CallRoot(ctx, client.Conn, sweep.HasKeptCopies, metadata.Empty{})
@@ -171,11 +178,12 @@ func (client *Client) CheckErasure(ctx context.Context) error {
 	if len(failures) == 0 {
 		return err
 	}
-	return fmt.Errorf("deleted bytes may remain on %s whose sweep is failing, such as %s", english.Plural(len(failures), "node", ""), describeFirstFailure(failures))
+	return fmt.Errorf("deleted bytes may remain on %s whose sweep is failing, such as %s",
+		english.Plural(len(failures), "node", ""), describeFirstFailure(failures))
 }
 
-// CheckDeletions follows a conversion, which finishes without the files that a node cannot delete. It fails if such files remain
-// for BlockedTimeout.
+// CheckDeletions follows a conversion, which finishes without the files that a node cannot delete. It fails if such
+// files remain for BlockedTimeout.
 func (client *Client) CheckDeletions(ctx context.Context) error {
 	startedAt := time.Now()
 	return client.WaitUntil(ctx, func() (string, error) {
@@ -211,7 +219,10 @@ func describeFirstFailure(failures map[string]string) string {
 	return fmt.Sprintf("node %s: %s", name, failures[name])
 }
 
-func (client *Client) requestWork(ctx context.Context, work coordinator.Work, shouldWait bool, check func(reporting.Summary) (pending string, err error)) error {
+func (client *Client) requestWork(
+	ctx context.Context, work coordinator.Work, shouldWait bool,
+	check func(reporting.Summary) (pending string, err error),
+) error {
 	if _, err := adminconn.CallRoot(ctx, client.Conn, coordinator.RequestWork, work); err != nil || !shouldWait {
 		return err
 	}

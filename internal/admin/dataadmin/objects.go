@@ -58,7 +58,9 @@ type ChunkLocation struct {
 }
 
 // LocateObject returns the chunks of a version of key, or of the current one if versionID is empty.
-func (client *Client) LocateObject(ctx context.Context, bucketName, key string, versionID metadata.VersionID) (*ObjectLocation, error) {
+func (client *Client) LocateObject(
+	ctx context.Context, bucketName, key string, versionID metadata.VersionID,
+) (*ObjectLocation, error) {
 	clusterMap, _, err := client.probeAndSyncMap(ctx)
 	if err != nil {
 		return nil, err
@@ -68,14 +70,17 @@ func (client *Client) LocateObject(ctx context.Context, bucketName, key string, 
 		return nil, err
 	}
 	router, id := client.Cluster.Router, bucket.SelectTablet(key)
-	response, err := metadata.GetObject.Call(ctx, router, id, metadata.GetRequest{ObjectAddress: metadata.ObjectAddress{Bucket: bucket.ID, Key: key}, VersionID: versionID})
+	response, err := metadata.GetObject.Call(ctx, router, id,
+		metadata.GetRequest{ObjectAddress: metadata.ObjectAddress{Bucket: bucket.ID, Key: key}, VersionID: versionID})
 	if err != nil {
 		return nil, err
 	} else if response.Object.IsDeleteMarker {
 		return nil, metadata.NewMarkerError(key, versionID)
 	}
 	id = response.Object.GetHome(id)
-	location, health := &ObjectLocation{Tablet: uint32(id), Rows: []RowLocation{}}, redundancy.Health{FaultTolerance: clusterMap.Settings.Code.ParitySlots}
+	location, health := &ObjectLocation{Tablet: uint32(id), Rows: []RowLocation{}}, redundancy.Health{
+		FaultTolerance: clusterMap.Settings.Code.ParitySlots,
+	}
 	volumes := map[shard.VolumeID]*volumemeta.Volume{}
 	listPieces := func(request metadata.PieceRequest) ([]metadata.Piece, error) {
 		return metadata.ListPieces.Call(ctx, router, id, request)
@@ -97,15 +102,21 @@ func (client *Client) LocateObject(ctx context.Context, bucketName, key string, 
 				rowHealth = redundancy.LostRowHealth
 			}
 		}
-		location.Rows, health = append(location.Rows, locateRow(clusterMap, volume, piece, rowHealth)), redundancy.CombineHealth(health, rowHealth)
+		location.Rows, health = append(location.Rows, locateRow(clusterMap, volume, piece, rowHealth)),
+			redundancy.CombineHealth(health, rowHealth)
 		return nil
 	})
-	location.ObjectHealth = ObjectHealth{bucketName, key, string(response.Object.GetVersionID()), response.Object.Size, health.Condition.String(), health.FaultTolerance, ""}
+	location.ObjectHealth = ObjectHealth{
+		bucketName, key, string(response.Object.GetVersionID()), response.Object.Size, health.Condition.String(),
+		health.FaultTolerance, "",
+	}
 	return location, err
 }
 
 // probeAndSyncMap returns a map that reflects a probe of every node, and has the unresponsive ones as down.
-func (client *Client) probeAndSyncMap(ctx context.Context) (clusterMap *cluster.Map, unresponsive []topology.NodeID, err error) {
+func (client *Client) probeAndSyncMap(
+	ctx context.Context,
+) (clusterMap *cluster.Map, unresponsive []topology.NodeID, err error) {
 	if unresponsive, err = client.ListUnresponsiveNodes(ctx); err != nil {
 		return nil, nil, err
 	}
@@ -115,16 +126,20 @@ func (client *Client) probeAndSyncMap(ctx context.Context) (clusterMap *cluster.
 	return clusterMap.PreviewUnresponsiveNodes(unresponsive), unresponsive, nil
 }
 
-func locateRow(clusterMap *cluster.Map, volume *volumemeta.Volume, piece metadata.Piece, health redundancy.Health) RowLocation {
+func locateRow(
+	clusterMap *cluster.Map, volume *volumemeta.Volume, piece metadata.Piece, health redundancy.Health,
+) RowLocation {
 	shape := piece.Extent.GetShape(volume.Code.DataSlots)
 	row := RowLocation{
 		Offset: piece.Offset, Length: piece.Extent.Length, Volume: volume.ID.String(), Profile: volume.Profile.String(),
-		Block: piece.Extent.Block, ChunkBytes: shape.ChunkBlocks * shard.BlockSize, Condition: health.Condition.String(),
+		Block: piece.Extent.Block, ChunkBytes: shape.ChunkBlocks * shard.BlockSize,
+		Condition: health.Condition.String(),
 	}
 	for index, entry := range volume.ListCommittedShards() {
 		if node := clusterMap.Nodes[entry.Node]; entry.Role.IsStored(shape.UsedSlots) {
 			row.Chunks = append(row.Chunks, ChunkLocation{
-				volume.GetShardID(entry).String(), entry.Role.String(), node.Name, node.Rack, redundancy.DescribeShard(clusterMap, entry), index >= len(volume.Shards),
+				volume.GetShardID(entry).String(), entry.Role.String(), node.Name, node.Rack,
+				redundancy.DescribeShard(clusterMap, entry), index >= len(volume.Shards),
 			})
 		}
 	}

@@ -16,7 +16,8 @@ import (
 )
 
 func TestParseHostsAcceptsTypedFiles(t *testing.T) {
-	hosts, err := ParseHosts("\ufeff# rack A\r\n\r\n Host1\tRack=A  disks=/a,/b # two disks\r10.0.0.2 ROLES=Gateway,metadata cohort=old")
+	hosts, err := ParseHosts("\ufeff# rack A\r\n\r\n Host1\tRack=A  disks=/a,/b # two disks\r10.0.0.2 " +
+		"ROLES=Gateway,metadata cohort=old")
 	require.NoError(t, err)
 	require.Equal(t, []Host{
 		{Name: "host1", Rack: "A", Disks: []string{"/a", "/b"}},
@@ -133,7 +134,9 @@ func TestWriteFilesChecksTheDefaultDisks(t *testing.T) {
 
 func TestWriteFilesChecksTheS3Domain(t *testing.T) {
 	hosts, options := []Host{{Name: "gateway.example.test"}}, NewDefaultOptions()
-	for domain, expectedMessage := range map[string]string{"example.test": "its own host name", "s3.example.test:9000": "must be a DNS name"} {
+	for domain, expectedMessage := range map[string]string{
+		"example.test": "its own host name", "s3.example.test:9000": "must be a DNS name",
+	} {
 		options.S3Domain = domain
 		_, err := WriteFiles(t.TempDir(), hosts, options)
 		require.ErrorContains(t, err, expectedMessage)
@@ -158,7 +161,8 @@ func TestWriteFilesConfiguresOnlyGatewaysForHTTPS(t *testing.T) {
 	for _, node := range nodes {
 		files = append(files, []string{node.S3CertificateFile, node.S3KeyFile, node.AccessLogFile})
 	}
-	require.ElementsMatch(t, [][]string{{"/etc/s3.pem", "/etc/s3.key", "/var/lib/restripe/access.jsonl"}, {"", "", ""}}, files)
+	require.ElementsMatch(t, [][]string{{"/etc/s3.pem", "/etc/s3.key", "/var/lib/restripe/access.jsonl"}, {"", "", ""}},
+		files)
 }
 
 func TestCommentStartsOnlyAtStartOfField(t *testing.T) {

@@ -76,7 +76,8 @@ func ParseHosts(text string) ([]Host, error) {
 	return hosts, nil
 }
 
-// splitFields omits a comment. As in a shell, that begins with a field that starts with "#", so a directory may contain the character.
+// splitFields omits a comment. As in a shell, that begins with a field that starts with "#", so a directory may contain
+// the character.
 func splitFields(line string) []string {
 	fields := strings.Fields(line)
 	if index := slices.IndexFunc(fields, func(field string) bool { return strings.HasPrefix(field, "#") }); index >= 0 {
@@ -114,7 +115,8 @@ func validateDisks(disks []string) error {
 	for _, disk := range disks {
 		for _, character := range disk {
 			if isInvalidInDisk(character) {
-				return fmt.Errorf("disk %q contains %q: expected literal directories separated by commas, without quotes or patterns",
+				return fmt.Errorf("disk %q contains %q: expected literal directories separated by commas, without "+
+					"quotes or patterns",
 					disk, character)
 			}
 		}
@@ -156,7 +158,8 @@ func parseHost(fields []string) (Host, error) {
 		key = strings.ReplaceAll(strings.ToLower(key), "-", "_")
 		items := strings.Split(value, ",")
 		if slices.Contains(items, "") || slices.Contains(keys, key) {
-			return host, fmt.Errorf("invalid field %q: expected each KEY=VALUE once, without spaces or empty values", field)
+			return host, fmt.Errorf("invalid field %q: expected each KEY=VALUE once, without spaces or empty values",
+				field)
 		}
 		keys = append(keys, key)
 		if err := host.setField(key, value); err != nil {
@@ -211,7 +214,8 @@ func parseDiskCohorts(items []string) (map[string]string, error) {
 	for _, item := range items {
 		index := strings.LastIndex(item, ":")
 		if index <= 0 {
-			return nil, fmt.Errorf("invalid item %q of disk_cohorts: expected DIRECTORY:COHORT, such as /mnt/c:new", item)
+			return nil, fmt.Errorf("invalid item %q of disk_cohorts: expected DIRECTORY:COHORT, such as /mnt/c:new",
+				item)
 		}
 		disk, cohort := filepath.Clean(item[:index]), item[index+1:]
 		if _, isListed := cohorts[disk]; isListed {

@@ -14,7 +14,9 @@ import (
 
 // planNodes returns one node per disk, with the edits of its file. One has all of the host's roles, and the others only
 // store shards. On a metadata disk, the first stores none.
-func (host Host) planNodes(previous previousNodes, options Options, merger *overrideMerger) (nodes []config.Server, err error) {
+func (host Host) planNodes(
+	previous previousNodes, options Options, merger *overrideMerger,
+) (nodes []config.Server, err error) {
 	hostDirectory := filepath.Join(merger.directory, hostsSubdirectory, host.Name)
 	if err := host.resolveDisks(previous, options, hostDirectory); err != nil {
 		return nil, err
@@ -25,7 +27,9 @@ func (host Host) planNodes(previous previousNodes, options Options, merger *over
 		disk, roles := diskByIndex[index], []config.Role{config.RoleStorage}
 		switch {
 		case disk == host.MetadataDisk:
-			roles = slices.DeleteFunc(slices.Clone(host.Roles), func(role config.Role) bool { return role == config.RoleStorage })
+			roles = slices.DeleteFunc(slices.Clone(host.Roles), func(role config.Role) bool {
+				return role == config.RoleStorage
+			})
 		case host.MetadataDisk == "" && index == previous.selectPrimaryIndex(indexes):
 			roles = host.Roles
 		case !slices.Contains(host.Roles, config.RoleStorage):
@@ -43,7 +47,8 @@ func (host Host) planNodes(previous previousNodes, options Options, merger *over
 		if !isNewDisk && config.ResolvePath(hostDirectory, node.JournalDirectory) != previous[index].JournalDirectory {
 			merger.notices.addNode(movedJournalNotice, node.Name)
 		}
-		if isNewDisk && slices.Contains(roles, config.RoleMetadata) && slices.Contains(previous.listRoles(), config.RoleMetadata) {
+		if isNewDisk && slices.Contains(roles, config.RoleMetadata) &&
+			slices.Contains(previous.listRoles(), config.RoleMetadata) {
 			merger.notices.addNode(movedRoleNotice, node.Name)
 		}
 		nodes = append(nodes, node)

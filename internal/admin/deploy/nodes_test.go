@@ -56,7 +56,8 @@ func (deployment *testDeployment) editFile(key, line string) {
 
 func describeNodes(nodes []config.Server) (lines []string) {
 	for _, node := range nodes {
-		lines = append(lines, fmt.Sprint(node.Name, " ", node.Directory, " ", node.Roles, " ", node.Cohort, " ", node.LinkBandwidth))
+		lines = append(lines,
+			fmt.Sprint(node.Name, " ", node.Directory, " ", node.Roles, " ", node.Cohort, " ", node.LinkBandwidth))
 	}
 	return lines
 }
@@ -65,7 +66,8 @@ func TestCohortsMetadataDisksAndLinksOfHosts(t *testing.T) {
 	const list = "a cohort=old disks=/a,/b:1 disk-cohorts=/b:1/:new metadata_disk=/ssd link_bandwidth=40Gbit\n" +
 		"b\nc roles=metadata\nd roles=storage\n"
 	deployment := newTestDeployment(t)
-	deployment.options.Disks, deployment.options.MetadataDisk, deployment.options.GatewayCount = []string{"/a"}, "/nvme", 1
+	deployment.options.Disks, deployment.options.MetadataDisk, deployment.options.GatewayCount = []string{"/a"},
+		"/nvme", 1
 	expected := []string{
 		"a-0 /a [storage] old 20Gbit", "a-1 /b:1 [storage] new 20Gbit", "a-2 /ssd [metadata gateway] old 20Gbit",
 		"b-0 /a [storage] default 10Gbit", "b-1 /nvme [metadata] default 10Gbit",
@@ -104,19 +106,32 @@ func TestRepeatedRunKeepsEdits(t *testing.T) {
 		expected            any
 		expectedNotice      string
 	}{
-		"capacity":         {"capacity", "capacity: 2TiB # edited", "a", false, getCapacity, config.Size(2 << 40), "Kept the edited capacity"},
-		"cohort":           {"cohort", "cohort: 007", "a", false, getCohort, "007", "Kept the edited cohort"},
-		"other key":        {"cohort", "cohort: old", "a rack=r9", false, getCohort, "old", "Kept the edited cohort"},
-		"same key":         {"cohort", "cohort: old", "a cohort=new", false, getCohort, "new", "Replaced the edited cohort"},
-		"adopted edit":     {"cohort", "cohort: old", "a cohort=old", false, getCohort, "old", ""},
-		"no edit":          {"capacity", "", "a cohort=new", false, getCohort, "new", ""},
-		"deleted key":      {"access_log_file", "", "a", false, getAccessLog, "", "Kept the edited access_log_file"},
-		"lost role":        {"access_log_file", "access_log_file: /log", "a roles=metadata", false, getAccessLog, "", "Replaced"},
-		"other disk":       {"capacity", "capacity: 2TiB", "a disks=/b", false, getCapacity, config.Size(0), "empty disk"},
-		"address":          {"address", "address: b:1", "a", false, getAddress, "a:7100", "Replaced the edited address"},
-		"earlier capacity": {"capacity", "capacity: 2TiB", "a", true, getCapacity, config.Size(2 << 40), "Kept the edited capacity"},
-		"earlier cohort":   {"cohort", "cohort: old", "a", true, getCohort, "old", "Kept the edited cohort"},
-		"earlier list":     {"cohort", "cohort: old", "a cohort=new", true, getCohort, "new", "Changed cohort"},
+		"capacity": {
+			"capacity", "capacity: 2TiB # edited", "a", false, getCapacity, config.Size(2 << 40),
+			"Kept the edited capacity",
+		},
+		"cohort":    {"cohort", "cohort: 007", "a", false, getCohort, "007", "Kept the edited cohort"},
+		"other key": {"cohort", "cohort: old", "a rack=r9", false, getCohort, "old", "Kept the edited cohort"},
+		"same key": {
+			"cohort", "cohort: old", "a cohort=new", false, getCohort, "new", "Replaced the edited cohort",
+		},
+		"adopted edit": {"cohort", "cohort: old", "a cohort=old", false, getCohort, "old", ""},
+		"no edit":      {"capacity", "", "a cohort=new", false, getCohort, "new", ""},
+		"deleted key":  {"access_log_file", "", "a", false, getAccessLog, "", "Kept the edited access_log_file"},
+		"lost role": {
+			"access_log_file", "access_log_file: /log", "a roles=metadata", false, getAccessLog, "", "Replaced",
+		},
+		"other disk": {
+			"capacity", "capacity: 2TiB", "a disks=/b", false, getCapacity, config.Size(0), "empty disk",
+		},
+		"address": {
+			"address", "address: b:1", "a", false, getAddress, "a:7100", "Replaced the edited address",
+		},
+		"earlier capacity": {
+			"capacity", "capacity: 2TiB", "a", true, getCapacity, config.Size(2 << 40), "Kept the edited capacity",
+		},
+		"earlier cohort": {"cohort", "cohort: old", "a", true, getCohort, "old", "Kept the edited cohort"},
+		"earlier list":   {"cohort", "cohort: old", "a cohort=new", true, getCohort, "new", "Changed cohort"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			deployment := newTestDeployment(t)
@@ -144,11 +159,17 @@ func TestSizingWarnings(t *testing.T) {
 		hasMetadataDisks                                   bool
 		expected                                           []string
 	}{
-		"small":         {18, 18, 6, 3, false, nil},
-		"few servers":   {8, 8, 4, 1, false, []string{"needs 12 metadata servers, and has 8", "needs 2 gateways"}},
-		"few racks":     {18, 18, 3, 3, false, []string{"can have 9"}},
-		"default roles": {4020, 18, 33, 3, false, []string{"needs 33 metadata servers", "needs 10 gateways", "18 of the metadata servers share", "needs 36 tablets"}},
-		"site":          {4020, 33, 33, 10, true, nil},
+		"small":       {18, 18, 6, 3, false, nil},
+		"few servers": {8, 8, 4, 1, false, []string{"needs 12 metadata servers, and has 8", "needs 2 gateways"}},
+		"few racks":   {18, 18, 3, 3, false, []string{"can have 9"}},
+		"default roles": {
+			4020, 18, 33, 3, false,
+			[]string{
+				"needs 33 metadata servers", "needs 10 gateways", "18 of the metadata servers share",
+				"needs 36 tablets",
+			},
+		},
+		"site": {4020, 33, 33, 10, true, nil},
 	} {
 		var nodes []config.Server
 		addNodes := func(count int, roles ...config.Role) {

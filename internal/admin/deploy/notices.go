@@ -20,7 +20,8 @@ func (notices noticeList) addNode(statement, name string) {
 func (notices noticeList) formatLines() (lines []string) {
 	for _, statement := range slices.Sorted(maps.Keys(notices)) {
 		names := notices[statement]
-		lines = append(lines, fmt.Sprintf("%s in the %s of %s.", statement, english.PluralWord(len(names), "file", ""), describe.JoinNames(names)))
+		lines = append(lines, fmt.Sprintf("%s in the %s of %s.", statement, english.PluralWord(len(names), "file", ""),
+			describe.JoinNames(names)))
 	}
 	return lines
 }

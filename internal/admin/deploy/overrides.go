@@ -40,7 +40,8 @@ type overrideMerger struct {
 func newOverrideMerger(directory string, notices noticeList) (*overrideMerger, error) {
 	previous, err := generatedFile.Load(vfs.Default, directory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%w; without that file, only edits of keys that the host list does not set are kept", err)
+		return nil, fmt.Errorf("%w; without that file, only edits of keys that the host list does not set are kept",
+			err)
 	}
 	return &overrideMerger{directory, previous, map[string]keyValues{}, notices}, nil
 }
@@ -68,7 +69,8 @@ func convertToKeyValues(node config.Server) (keyValues, error) {
 	return decodeKeyValues(encoded)
 }
 
-// mergeNode returns the generated node with the edits of its file. isNewDisk means that the file, if any, is another disk's.
+// mergeNode returns the generated node with the edits of its file. isNewDisk means that the file, if any, is another
+// disk's.
 func (merger *overrideMerger) mergeNode(node config.Server, isNewDisk bool) (config.Server, error) {
 	generated, err := convertToKeyValues(node)
 	merger.generated[node.Name] = generated
@@ -98,7 +100,8 @@ func (merger *overrideMerger) selectEdits(node config.Server, stored keyValues) 
 	maps.Copy(keys, previous)
 	for key := range keys {
 		isGatewayKey := strings.HasPrefix(key, "s3_") || strings.HasPrefix(key, "access_log_")
-		isEditable := !slices.Contains(identityKeys, key) && (!isGatewayKey || slices.Contains(node.Roles, config.RoleGateway))
+		isEditable := !slices.Contains(identityKeys, key) &&
+			(!isGatewayKey || slices.Contains(node.Roles, config.RoleGateway))
 		isUnset := generated[key] == "" || key == "cohort" && generated[key] == config.DefaultCohort
 		switch {
 		case stored[key] == generated[key], isKnown && stored[key] == previous[key]:
@@ -127,7 +130,8 @@ func applyEdits(node config.Server, edits keyValues) (edited config.Server, err 
 	}
 	for key, value := range edits {
 		if value != "" {
-			content = append(content, &yaml.Node{Kind: yaml.ScalarNode, Value: key}, &yaml.Node{Kind: yaml.ScalarNode, Value: value})
+			content = append(content, &yaml.Node{Kind: yaml.ScalarNode, Value: key},
+				&yaml.Node{Kind: yaml.ScalarNode, Value: value})
 		}
 	}
 	document.Content = content

@@ -36,8 +36,8 @@ func loadPreviousNodes(directory string, host Host) (previousNodes, error) {
 	return previous, nil
 }
 
-// assignIndexes returns the disk of each node index. A disk keeps its index, and a new one takes the lowest that is free.
-// hostDirectory is the absolute directory from which the previous files were loaded.
+// assignIndexes returns the disk of each node index. A disk keeps its index, and a new one takes the lowest that is
+// free. hostDirectory is the absolute directory from which the previous files were loaded.
 func (previous previousNodes) assignIndexes(disks []string, hostDirectory string) map[int]string {
 	assigned, remaining := map[int]string{}, slices.Clone(disks)
 	for _, index := range slices.Sorted(maps.Keys(previous)) {
@@ -65,7 +65,9 @@ func isSameDisk(disk, directory, hostDirectory string) bool {
 // selectPrimaryIndex returns the one of indexes, which are sorted and not empty, whose node has all roles of the host.
 func (previous previousNodes) selectPrimaryIndex(indexes []int) int {
 	hasHostRoles := func(index int) bool {
-		return slices.ContainsFunc(previous[index].Roles, func(role config.Role) bool { return role != config.RoleStorage })
+		return slices.ContainsFunc(previous[index].Roles, func(role config.Role) bool {
+			return role != config.RoleStorage
+		})
 	}
 	return indexes[max(0, slices.IndexFunc(indexes, hasHostRoles))]
 }
@@ -100,7 +102,9 @@ func (previous previousNodes) removeObsoleteFiles(directory string, host Host, c
 		if _, isCurrent := current[name]; isCurrent {
 			continue
 		}
-		for _, path := range []string{config.GetCredentialsPath(hostDirectory, name), filepath.Join(hostDirectory, name+configSuffix)} {
+		for _, path := range []string{
+			config.GetCredentialsPath(hostDirectory, name), filepath.Join(hostDirectory, name+configSuffix),
+		} {
 			if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 				return err
 			}

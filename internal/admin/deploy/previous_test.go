@@ -28,7 +28,9 @@ func TestGatewaysAreInDistinctRacksAlsoAfterTheirHostsLeave(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, slices.Compact(listRacksWithRole(nodes, config.RoleGateway)), 3)
 		for _, node := range nodes {
-			hosts = slices.DeleteFunc(hosts, func(host Host) bool { return node.Name == host.getNodeName(0) && node.S3Address != "" })
+			hosts = slices.DeleteFunc(hosts, func(host Host) bool {
+				return node.Name == host.getNodeName(0) && node.S3Address != ""
+			})
 		}
 	}
 }
@@ -43,7 +45,8 @@ func TestDisksKeepTheirNodesAndRemovedOnesLeaveNoFile(t *testing.T) {
 		for _, path := range paths {
 			node, err := config.LoadServer(path)
 			require.NoError(t, err)
-			descriptions = append(descriptions, fmt.Sprintf("%s %s %s %d", node.Name, node.Address, node.Directory, len(node.Roles)))
+			descriptions = append(descriptions,
+				fmt.Sprintf("%s %s %s %d", node.Name, node.Address, node.Directory, len(node.Roles)))
 		}
 		return descriptions
 	}
@@ -70,7 +73,8 @@ func TestNodesKeepTheirNamesWhenAddressAndDiskOrderChange(t *testing.T) {
 		nodes, err := WriteFiles("deployment", hosts, NewDefaultOptions())
 		require.NoError(t, err)
 		for _, node := range nodes {
-			descriptions = append(descriptions, fmt.Sprintf("%s %s %s %s", node.Name, node.GetHost(), node.Address, node.Directory))
+			descriptions = append(descriptions,
+				fmt.Sprintf("%s %s %s %s", node.Name, node.GetHost(), node.Address, node.Directory))
 		}
 		return descriptions
 	}

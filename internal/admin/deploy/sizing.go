@@ -18,9 +18,12 @@ const (
 	minTabletsPerServer    = 2
 )
 
-// ListSizingWarnings compares the roles of nodes, and the tablets that `restripe init` would create, with the sizing rules.
+// ListSizingWarnings compares the roles of nodes, and the tablets that `restripe init` would create, with the sizing
+// rules.
 func ListSizingWarnings(nodes []config.Server) (warnings []string) {
-	addWarning := func(format string, arguments ...any) { warnings = append(warnings, fmt.Sprintf(format, arguments...)) }
+	addWarning := func(format string, arguments ...any) {
+		warnings = append(warnings, fmt.Sprintf(format, arguments...))
+	}
 	defaults := cluster.Config{Settings: metadata.NewDefaultSettings()}
 	counts, serverCountsByRack := map[config.Role]int{}, map[string]int{}
 	var servers []cluster.NodeInfo
@@ -44,9 +47,11 @@ func ListSizingWarnings(nodes []config.Server) (warnings []string) {
 	storageCount, voterCount := counts[config.RoleStorage], defaults.GetFullVoterCount()
 	switch minCount := max(voterCount, storageCount/storageNodesPerServer); {
 	case len(servers) < minCount:
-		addWarning("the cluster needs %d metadata servers, and has %d: add hosts, or raise --metadata-hosts", minCount, len(servers))
+		addWarning("the cluster needs %d metadata servers, and has %d: add hosts, or raise --metadata-hosts", minCount,
+			len(servers))
 	case spreadCount < voterCount:
-		addWarning("a tablet needs %d metadata servers with at most %d in a rack, and can have %d: spread them over more racks",
+		addWarning("a tablet needs %d metadata servers with at most %d in a rack, and can have %d: spread them over "+
+			"more racks",
 			voterCount, defaults.GetVoterRackLimit(), spreadCount)
 	}
 	if minCount := max(minGatewayCount, storageCount/storageNodesPerGateway); counts[config.RoleGateway] < minCount {
@@ -57,10 +62,13 @@ func ListSizingWarnings(nodes []config.Server) (warnings []string) {
 		return warnings
 	}
 	if sharedCount > 0 {
-		addWarning("%d of the metadata servers share a disk with shards: give each an SSD, with metadata_disk= or --metadata-disk", sharedCount)
+		addWarning("%d of the metadata servers share a disk with shards: give each an SSD, with metadata_disk= or "+
+			"--metadata-disk", sharedCount)
 	}
-	if count, minCount := configadmin.SelectTabletCount(defaults, servers), minTabletsPerServer*len(servers); count < minCount {
-		addWarning("the cluster needs %d tablets, and `restripe init` creates %d: pass --tablets %[1]d to `init` or `settings`", minCount, count)
+	if count, minCount := configadmin.SelectTabletCount(defaults, servers),
+		minTabletsPerServer*len(servers); count < minCount {
+		addWarning("the cluster needs %d tablets, and `restripe init` creates %d: pass --tablets %[1]d to `init` or "+
+			"`settings`", minCount, count)
 	}
 	return warnings
 }

@@ -50,5 +50,6 @@ func FormatBacklog(backlog reporting.Backlog, work string) string {
 	for _, blocked := range backlog.Blocked {
 		reasons = append(reasons, fmt.Sprintf("volume %s: %s", blocked.Volume, blocked.Reason))
 	}
-	return fmt.Sprintf("%s, of which %s blocked (%s)", description, english.Plural(backlog.BlockedCount, "is", "are"), strings.Join(reasons, "; "))
+	return fmt.Sprintf("%s, of which %s blocked (%s)", description, english.Plural(backlog.BlockedCount, "is", "are"),
+		strings.Join(reasons, "; "))
 }

@@ -20,7 +20,8 @@ import (
 )
 
 const (
-	// The header must be among the first maxHeaderLine lines, and it and each row must end within bufferSize bytes of their start.
+	// The header must be among the first maxHeaderLine lines, and it and each row must end within bufferSize bytes of
+	// their start.
 	maxHeaderLine = 20
 	bufferSize    = 256 << 10
 )
@@ -59,7 +60,8 @@ type columns struct {
 func newCSVReader(input io.Reader, delimiter rune) *csv.Reader {
 	reader := csv.NewReader(input)
 	// TrimLeadingSpace would merge consecutive tabs.
-	reader.Comma, reader.FieldsPerRecord, reader.ReuseRecord, reader.TrimLeadingSpace = delimiter, -1, true, delimiter != '\t'
+	reader.Comma, reader.FieldsPerRecord, reader.ReuseRecord, reader.TrimLeadingSpace = delimiter, -1, true,
+		delimiter != '\t'
 	return reader
 }
 
@@ -78,7 +80,8 @@ func locateColumns(fields []string) (parsed columns, missing []string, err error
 	parsed.fieldCount = len(names)
 	for column, name := range columnNames {
 		index := slices.Index(names, name)
-		if parsed.indexes[column] = index; index < 0 {
+		parsed.indexes[column] = index
+		if index < 0 {
 			missing = append(missing, name)
 		} else if slices.Contains(names[index+1:], name) {
 			err = fmt.Errorf("the header has column %s twice", name)
@@ -99,7 +102,8 @@ func readHeader(input *bufio.Reader) (header, error) {
 			return header{}, addLine(lineNumber, readErr)
 		}
 		if bytes.ContainsRune(line, 0) {
-			return header{}, addLine(lineNumber, errNoHeader.Errorf("the file is not UTF-8 text: decompress it, or save the workbook as CSV"))
+			return header{}, addLine(lineNumber,
+				errNoHeader.Errorf("the file is not UTF-8 text: decompress it, or save the workbook as CSV"))
 		}
 		for _, delimiter := range ",;\t|" {
 			fields, _ := newCSVReader(bytes.NewReader(line), delimiter).Read() // A line that is not CSV lacks the columns.
@@ -112,7 +116,8 @@ func readHeader(input *bufio.Reader) (header, error) {
 			}
 		}
 	}
-	return header{}, errNoHeader.Errorf("line %d: the header lacks the columns %s", closestLine, strings.Join(closestMissing, ", "))
+	return header{}, errNoHeader.Errorf("line %d: the header lacks the columns %s", closestLine,
+		strings.Join(closestMissing, ", "))
 }
 
 func addLine(lineNumber int, err error) error {
@@ -122,7 +127,8 @@ func addLine(lineNumber int, err error) error {
 	return fmt.Errorf("line %d: %w", lineNumber, err)
 }
 
-// decodeText reads input as UTF-8 unless it has a UTF-16 byte order mark. It converts the line endings of a file that has only CR.
+// decodeText reads input as UTF-8 unless it has a UTF-16 byte order mark. It converts the line endings of a file that
+// has only CR.
 func decodeText(input io.Reader) (*bufio.Reader, error) {
 	buffered := bufio.NewReaderSize(transform.NewReader(input, unicode.BOMOverride(transform.Nop)), bufferSize)
 	start, err := buffered.Peek(bufferSize)

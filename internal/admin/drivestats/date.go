@@ -29,7 +29,8 @@ const (
 var (
 	timeOfDayPattern   = regexp.MustCompile(`(?i),?[ T]\d{1,2}:\d\d.*$`)
 	unambiguousLayouts = []string{
-		"2006-1-2", "2006/1/2", "2006.1.2", "20060102", "2-Jan-2006", "2-Jan-06", "2 Jan 2006", "2 January 2006", "Jan 2, 2006", "January 2, 2006",
+		"2006-1-2", "2006/1/2", "2006.1.2", "20060102", "2-Jan-2006", "2-Jan-06", "2 Jan 2006", "2 January 2006",
+		"Jan 2, 2006", "January 2, 2006",
 	}
 	// dottedLayouts are day first unless an order is given, because few locales write them month first.
 	dottedLayouts  = map[DateOrder][]string{DayFirst: {"2.1.2006", "2.1.06"}, MonthFirst: {"1.2.2006", "1.2.06"}}
@@ -65,13 +66,15 @@ func parseDay(text string, order DateOrder) (durability.Day, error) {
 	isDayFirst, isMonthFirst = isDayFirst && order != MonthFirst, isMonthFirst && order != DayFirst
 	switch {
 	case isDayFirst && isMonthFirst && dayFirst != monthFirst:
-		return 0, fmt.Errorf("date %q is either %s or %s: pass --date-order %s or %s", text, dayFirst, monthFirst, DayFirst, MonthFirst)
+		return 0, fmt.Errorf("date %q is either %s or %s: pass --date-order %s or %s", text, dayFirst, monthFirst,
+			DayFirst, MonthFirst)
 	case isDayFirst:
 		return dayFirst, nil
 	case isMonthFirst:
 		return monthFirst, nil
 	}
-	return 0, fmt.Errorf("invalid date %q: expected a date since %d such as 2024-01-31, or one that matches --date-order", text, minYear)
+	return 0, fmt.Errorf("invalid date %q: expected a date since %d such as 2024-01-31, or one that matches "+
+		"--date-order", text, minYear)
 }
 
 func parseWithLayouts(text string, layouts []string) (day durability.Day, isValid bool) {

@@ -1,5 +1,6 @@
-// Package drivestats reads CSV files in the layout of Backblaze's public Drive Stats: one row per drive and day, with the
-// columns date, serial_number, model and failure among any others. It streams the rows, and keeps one bit per drive and day.
+// Package drivestats reads CSV files in the layout of Backblaze's public Drive Stats: one row per drive and day, with
+// the columns date, serial_number, model and failure among any others. It streams the rows, and keeps one bit per drive
+// and day.
 package drivestats
 
 import (
@@ -57,11 +58,13 @@ func NormalizeModel(model string) string {
 // NewCollector returns a collector for models. It refuses dates after tomorrow, which allows for any time zone.
 func NewCollector(models []string, order DateOrder, today durability.Day) *Collector {
 	collector := &Collector{
-		order: order, latestDay: today + 1, models: map[string]*driveSet{}, modelsByText: map[string]*driveSet{}, daysByText: map[string]durability.Day{},
+		order: order, latestDay: today + 1, models: map[string]*driveSet{}, modelsByText: map[string]*driveSet{},
+		daysByText: map[string]durability.Day{},
 	}
 	for _, model := range models {
 		collector.models[NormalizeModel(model)] = &driveSet{
-			indexes: map[string]int{}, presence: map[durability.Day][]byte{}, history: durability.History{}, failureDays: map[int]durability.Day{},
+			indexes: map[string]int{}, presence: map[durability.Day][]byte{}, history: durability.History{},
+			failureDays: map[int]durability.Day{},
 		}
 	}
 	return collector
@@ -120,7 +123,8 @@ func parseFailure(text string) (hasFailed bool, err error) {
 	case "1", "true", "yes":
 		return true, nil
 	}
-	if value, err := strconv.ParseFloat(strings.Replace(text, ",", ".", 1), 64); err == nil && (value == 0 || value == 1) {
+	if value, err := strconv.ParseFloat(strings.Replace(text, ",", ".", 1), 64); err == nil &&
+		(value == 0 || value == 1) {
 		return value == 1, nil
 	}
 	return false, fmt.Errorf("invalid failure %q: expected 0 or 1", text)
@@ -132,7 +136,8 @@ func (drives *driveSet) getIndex(serialNumber string) (int, error) {
 		return index, nil
 	}
 	if roundedNumberPattern.MatchString(serialNumber) {
-		return 0, fmt.Errorf("serial_number %q has been rounded by a spreadsheet: save that column as text", serialNumber)
+		return 0, fmt.Errorf("serial_number %q has been rounded by a spreadsheet: save that column as text",
+			serialNumber)
 	}
 	index = len(drives.indexes)
 	drives.indexes[strings.Clone(serialNumber)] = index
@@ -171,7 +176,8 @@ func (collector *Collector) GetHistory(model string) (durability.History, error)
 	return history, nil
 }
 
-// ListSimilarModels returns the ignored models that contain a selected one or are part of it, such as one with its vendor's name.
+// ListSimilarModels returns the ignored models that contain a selected one or are part of it, such as one with its
+// vendor's name.
 func (collector *Collector) ListSimilarModels() (similar []string) {
 	removeSpaces := func(model string) string { return strings.ReplaceAll(NormalizeModel(model), " ", "") }
 	selectedModels := slices.Collect(maps.Keys(collector.models))

@@ -55,29 +55,40 @@ func TestReadCSVAcceptsSavedForms(t *testing.T) {
 		text  string
 		order DateOrder
 	}{
-		"plain":                   {text: syntheticCSV},
-		"BOM and CRLF":            {text: "\ufeff" + replaceText("\n", "\r\n")},
-		"CR":                      {text: replaceText("\n", "\r")},
-		"UTF-16":                  {text: utf16Text},
-		"semicolons":              {text: "sep=;\n" + replaceText(",", ";") + ";;;;;\n"},
-		"title, spaces":           {text: "Drives, Q1\n\n" + replaceText(",", " , ", "\n", "\n\n")},
-		"quotes":                  {text: replaceText("date", `"date"`, "SYN 100", `"SYN 100"`, "OTHER", `"a,""b"""`)},
-		"names":                   {text: replaceText("serial_number", "Serial Number", "failure", "FAILURE", "SYN", "Syn")},
-		"full width":              {text: replaceText("A2,SYN", "A2,\uff33\uff39\uff2e")},
-		"NUL padding":             {text: replaceText("A2,SYN 100", "A2,SYN 100\x00", "13,A1", "13,A1\x00", ",1,", ",1\x00,")},
-		"column order":            {text: "failure,model,date,serial_number\n0,SYN 100,2024-01-02,A1\n0,SYN 100,2024-01-02,A2\n1,SYN 100,2024-01-13,A1"},
-		"concatenated":            {text: syntheticCSV + "\ufeff" + syntheticCSV},
-		"second header":           {text: replaceText("2024-01-13,A1,SYN 100,4000787030016,1,", "date,model,serial_number,x,failure\n2024-01-13,SYN 100,A1,,1")},
-		"comments":                {text: syntheticCSV + "# a, b, c, d, e, f\n#\n"},
-		"error in another column": {text: replaceText("date", "slot,date", "2024-01-02", "1,2024-01-02", "2024-01-13", "#N/A,2024-01-13")},
-		"dots, month first":       {replaceDates("01.02.2024", "1.13.24"), MonthFirst},
-		"booleans":                {text: replaceText(",0,", ",FALSE,", ",1,", ",1.0,")},
-		"time of day":             {text: replaceDates("2024-01-02T00:00:00Z", "2024/1/13 0:00")},
-		"dots":                    {text: replaceDates("02.01.2024", "13.1.24")},
-		"month names":             {text: replaceDates("2-Jan-24", `"Jan 13, 2024"`)},
-		"serial numbers":          {text: replaceDates("45293", "45304")},
-		"month first":             {replaceDates("1/2/24", "1/13/2024"), MonthFirst},
-		"day first":               {replaceDates("02/01/2024", "13/01/2024"), DayFirst},
+		"plain":         {text: syntheticCSV},
+		"BOM and CRLF":  {text: "\ufeff" + replaceText("\n", "\r\n")},
+		"CR":            {text: replaceText("\n", "\r")},
+		"UTF-16":        {text: utf16Text},
+		"semicolons":    {text: "sep=;\n" + replaceText(",", ";") + ";;;;;\n"},
+		"title, spaces": {text: "Drives, Q1\n\n" + replaceText(",", " , ", "\n", "\n\n")},
+		"quotes":        {text: replaceText("date", `"date"`, "SYN 100", `"SYN 100"`, "OTHER", `"a,""b"""`)},
+		"names": {
+			text: replaceText("serial_number", "Serial Number", "failure", "FAILURE", "SYN", "Syn"),
+		},
+		"full width": {text: replaceText("A2,SYN", "A2,\uff33\uff39\uff2e")},
+		"NUL padding": {
+			text: replaceText("A2,SYN 100", "A2,SYN 100\x00", "13,A1", "13,A1\x00", ",1,", ",1\x00,"),
+		},
+		"column order": {
+			text: "failure,model,date,serial_number\n0,SYN 100,2024-01-02,A1\n0,SYN 100,2024-01-02,A2\n1,SYN 100,2024-01-13,A1",
+		},
+		"concatenated": {text: syntheticCSV + "\ufeff" + syntheticCSV},
+		"second header": {
+			text: replaceText("2024-01-13,A1,SYN 100,4000787030016,1,",
+				"date,model,serial_number,x,failure\n2024-01-13,SYN 100,A1,,1"),
+		},
+		"comments": {text: syntheticCSV + "# a, b, c, d, e, f\n#\n"},
+		"error in another column": {
+			text: replaceText("date", "slot,date", "2024-01-02", "1,2024-01-02", "2024-01-13", "#N/A,2024-01-13"),
+		},
+		"dots, month first": {replaceDates("01.02.2024", "1.13.24"), MonthFirst},
+		"booleans":          {text: replaceText(",0,", ",FALSE,", ",1,", ",1.0,")},
+		"time of day":       {text: replaceDates("2024-01-02T00:00:00Z", "2024/1/13 0:00")},
+		"dots":              {text: replaceDates("02.01.2024", "13.1.24")},
+		"month names":       {text: replaceDates("2-Jan-24", `"Jan 13, 2024"`)},
+		"serial numbers":    {text: replaceDates("45293", "45304")},
+		"month first":       {replaceDates("1/2/24", "1/13/2024"), MonthFirst},
+		"day first":         {replaceDates("02/01/2024", "13/01/2024"), DayFirst},
 	} {
 		t.Run(name, func(t *testing.T) {
 			collector := newTestCollector(test.order)
@@ -90,21 +101,28 @@ func TestReadCSVAcceptsSavedForms(t *testing.T) {
 func TestReadCSVNamesLineAndCause(t *testing.T) {
 	for expectedMessage, text := range map[string]string{
 		"line 1: the header lacks the columns date, serial_number, model, failure": "",
-		"line 2: the header lacks the columns failure":                             "title\n" + replaceText("failure", "failed"),
-		"line 1: the file is not UTF-8 text":                                       "\x1f\x8b\x08\x00",
-		"line 1: the header has column model twice":                                replaceText("capacity_bytes", "Model"),
-		`line 2: date "01/02/2024" is either 2024-02-01 or 2024-01-02`:             replaceDates("01/02/2024", "01/13/2024"),
-		`line 5: invalid date "2024-02-30"`:                                        replaceDates("2024-01-02", "2024-02-30"),
-		`line 5: date "2025-01-01" (2025-01-01) is in the future`:                  replaceDates("2024-01-02", "2025-01-01"),
-		`line 4: invalid failure "2"`:                                              replaceText(",1,", ",2,"),
-		`line 5: the row begins with "#" but has data`:                             replaceDates("2024-01-02", "########"),
-		"line 4: column model has the spreadsheet error #REF!":                     replaceText("OTHER", "#REF!"),
-		"line 2: the row has 10 fields, and the header has 6":                      replaceText("4000787030016", "4,000,787,030,016"),
-		"line 2: the row has 1 fields":                                             "x,date,serial_number,model,failure\nx;2024-01-02;A1;SYN 100;1",
-		"line 3: column serial_number is empty":                                    replaceText("A2", ""),
-		`line 3: serial_number "1.23E+11" has been rounded`:                        replaceText("A2", "1.23E+11"),
-		"line 7: the row has 3 fields, and the header has 6":                       syntheticCSV + "\n2024-01-14,A2,SYN",
-		`line 4: extraneous or missing " in quoted-field`:                          replaceText("OTHER", `"OTHER`),
+		"line 2: the header lacks the columns failure": "title\n" + replaceText("failure",
+			"failed"),
+		"line 1: the file is not UTF-8 text": "\x1f\x8b\x08\x00",
+		"line 1: the header has column model twice": replaceText("capacity_bytes",
+			"Model"),
+		`line 2: date "01/02/2024" is either 2024-02-01 or 2024-01-02`: replaceDates("01/02/2024",
+			"01/13/2024"),
+		`line 5: invalid date "2024-02-30"`: replaceDates("2024-01-02",
+			"2024-02-30"),
+		`line 5: date "2025-01-01" (2025-01-01) is in the future`: replaceDates("2024-01-02",
+			"2025-01-01"),
+		`line 4: invalid failure "2"`: replaceText(",1,", ",2,"),
+		`line 5: the row begins with "#" but has data`: replaceDates("2024-01-02",
+			"########"),
+		"line 4: column model has the spreadsheet error #REF!": replaceText("OTHER", "#REF!"),
+		"line 2: the row has 10 fields, and the header has 6": replaceText("4000787030016",
+			"4,000,787,030,016"),
+		"line 2: the row has 1 fields":                       "x,date,serial_number,model,failure\nx;2024-01-02;A1;SYN 100;1",
+		"line 3: column serial_number is empty":              replaceText("A2", ""),
+		`line 3: serial_number "1.23E+11" has been rounded`:  replaceText("A2", "1.23E+11"),
+		"line 7: the row has 3 fields, and the header has 6": syntheticCSV + "\n2024-01-14,A2,SYN",
+		`line 4: extraneous or missing " in quoted-field`:    replaceText("OTHER", `"OTHER`),
 	} {
 		require.ErrorContains(t, newTestCollector("").ReadCSV(t.Context(), strings.NewReader(text)), expectedMessage)
 	}
@@ -112,10 +130,12 @@ func TestReadCSVNamesLineAndCause(t *testing.T) {
 
 func TestDriveFailsOnce(t *testing.T) {
 	collector := newTestCollector("")
-	require.NoError(t, collector.ReadCSV(t.Context(), strings.NewReader(replaceText("A2,SYN 100,4000787030016,0", "A1,SYN 100,0,1"))))
+	require.NoError(t,
+		collector.ReadCSV(t.Context(), strings.NewReader(replaceText("A2,SYN 100,4000787030016,0", "A1,SYN 100,0,1"))))
 	history, err := collector.GetHistory("SYN 100")
 	require.NoError(t, err)
-	require.Equal(t, durability.History{firstDay: {DiskDays: 1, FailureCount: 1}, firstDay + 11: {DiskDays: 1}}, history)
+	require.Equal(t, durability.History{firstDay: {DiskDays: 1, FailureCount: 1}, firstDay + 11: {DiskDays: 1}},
+		history)
 	_, err = collector.GetHistory("absent")
 	require.ErrorContains(t, err, `["OTHER" "SYN 100"]`)
 }
@@ -130,7 +150,9 @@ func TestSimilarModelsAreListed(t *testing.T) {
 func TestReadPathReadsDirectoriesAndArchives(t *testing.T) {
 	directory, archivePath := t.TempDir(), filepath.Join(t.TempDir(), "quarter.ZIP")
 	require.ErrorContains(t, newTestCollector("").ReadPath(t.Context(), directory), "contains no .csv file")
-	for name, content := range map[string]string{"a.csv": syntheticCSV, "copy.CSV": syntheticCSV, "._a.csv": "\x00", "notes.txt": "text"} {
+	for name, content := range map[string]string{
+		"a.csv": syntheticCSV, "copy.CSV": syntheticCSV, "._a.csv": "\x00", "notes.txt": "text",
+	} {
 		require.NoError(t, os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600))
 	}
 	var archive bytes.Buffer
@@ -144,7 +166,8 @@ func TestReadPathReadsDirectoriesAndArchives(t *testing.T) {
 		require.Equal(t, []int{8, 3}, []int{collector.RowCount, collector.DuplicateCount})
 		requireExpectedHistory(t, collector)
 	}
-	require.ErrorContains(t, newTestCollector("").ReadPath(t.Context(), filepath.Join(directory, "notes.txt")), "notes.txt: line 1: ")
+	require.ErrorContains(t, newTestCollector("").ReadPath(t.Context(), filepath.Join(directory, "notes.txt")),
+		"notes.txt: line 1: ")
 }
 
 func TestReadPathReadsOrNamesEveryFile(t *testing.T) {
@@ -234,7 +257,8 @@ func TestOversizedRowIsRefusedWithoutReadingOn(t *testing.T) {
 		"no line separator": strings.Repeat("2024-01-14,A2,SYN 100,0,0,", 200_000),
 	} {
 		input := strings.NewReader(syntheticCSV + remainder)
-		require.ErrorContains(t, newTestCollector("").ReadCSV(t.Context(), input), "line 6: the row is longer than", name)
+		require.ErrorContains(t, newTestCollector("").ReadCSV(t.Context(), input), "line 6: the row is longer than",
+			name)
 		require.Less(t, input.Size()-int64(input.Len()), int64(1<<20), name)
 	}
 	// The limit applies to each row, not to the file.

@@ -30,12 +30,15 @@ func (client *Client) StartDrain(ctx context.Context, selector cluster.NodeSelec
 		}
 		return plan.GetError()
 	}
-	return client.changeIntents(ctx, selector, intentChange{check: check, apply: cluster.NewDrainChange(allowsOtherCohorts)})
+	return client.changeIntents(ctx, selector,
+		intentChange{check: check, apply: cluster.NewDrainChange(allowsOtherCohorts)})
 }
 
-// CancelDrain returns the selected nodes to service. What has moved stays where it is. It returns the fitted profile of each
-// cohort whose policy is too wide for the failure domain.
-func (client *Client) CancelDrain(ctx context.Context, selector cluster.NodeSelector) (narrowed map[string]erasure.Profile, err error) {
+// CancelDrain returns the selected nodes to service. What has moved stays where it is. It returns the fitted profile of
+// each cohort whose policy is too wide for the failure domain.
+func (client *Client) CancelDrain(
+	ctx context.Context, selector cluster.NodeSelector,
+) (narrowed map[string]erasure.Profile, err error) {
 	err = client.changeIntents(ctx, selector, intentChange{apply: func(node *cluster.Node) {
 		node.Intent.IsDraining, node.Intent.AllowsOtherCohorts = false, false
 	}})
@@ -46,7 +49,9 @@ func (client *Client) CancelDrain(ctx context.Context, selector cluster.NodeSele
 }
 
 // PlanDrain runs the checks of StartDrain, and changes nothing.
-func (client *Client) PlanDrain(ctx context.Context, selector cluster.NodeSelector, allowsOtherCohorts bool) (*DrainPlan, error) {
+func (client *Client) PlanDrain(
+	ctx context.Context, selector cluster.NodeSelector, allowsOtherCohorts bool,
+) (*DrainPlan, error) {
 	selected, err := client.selectNodes(ctx, selector)
 	if err != nil {
 		return nil, err
@@ -65,16 +70,22 @@ func (client *Client) planDrain(ctx context.Context, selected selection, allowsO
 		return nil, err
 	}
 	draining := selected.PreviewNodes(selected.listIDs(), cluster.NewDrainChange(allowsOtherCohorts))
-	drainingIDs := cluster.ListNodeIDs(draining.ListNodes(func(node cluster.Node) bool { return node.Intent.IsDraining }))
+	drainingIDs := cluster.ListNodeIDs(draining.ListNodes(func(node cluster.Node) bool {
+		return node.Intent.IsDraining
+	}))
 	reasons := slices.Concat(
-		listWriteRefusals(draining), listPlacementRefusals(selected.Map, selected.listIDs(), cluster.NewDrainChange(allowsOtherCohorts)),
+		listWriteRefusals(draining),
+		listPlacementRefusals(selected.Map, selected.listIDs(), cluster.NewDrainChange(allowsOtherCohorts)),
 		listToleranceRefusals(selected.Map, draining),
-		listGatewayRefusals(draining.PreviewNodes(drainingIDs, markStopped), selected.nodes), listSpaceRefusals(draining, usage), listReplicaRefusals(draining),
+		listGatewayRefusals(draining.PreviewNodes(drainingIDs, markStopped), selected.nodes),
+		listSpaceRefusals(draining, usage), listReplicaRefusals(draining),
 	)
 	if cohortReasons := listCohortRefusals(selected, usage, allowsOtherCohorts); len(cohortReasons) > 0 {
 		return newDrainPlan(selected, usage, nil, append(reasons, cohortReasons...)), nil
 	}
-	request := reporting.PreviewRequest{Nodes: selected.listIDs(), IsDrain: true, AllowsOtherCohorts: allowsOtherCohorts}
+	request := reporting.PreviewRequest{
+		Nodes: selected.listIDs(), IsDrain: true, AllowsOtherCohorts: allowsOtherCohorts,
+	}
 	preview, err := reporting.CollectPreviews(ctx, client.Cluster, selected.Map, request)
 	if preview.Refusals.VolumeCount > 0 {
 		reasons = append(reasons, describeRefusals(preview.Refusals, "cannot move"))
@@ -90,7 +101,9 @@ func listWriteRefusals(clusterMap *cluster.Map) []string {
 		requiredCount = max(requiredCount, clusterMap.GetWriteNodeCount(clusterMap.GetPolicy(cohort).Profile))
 	}
 	if len(nodes) < requiredCount {
-		return []string{fmt.Sprintf("a write needs %d storage nodes, and %d would be usable", requiredCount, len(nodes))}
+		return []string{
+			fmt.Sprintf("a write needs %d storage nodes, and %d would be usable", requiredCount, len(nodes)),
+		}
 	}
 	return nil
 }
@@ -113,15 +126,20 @@ func listSpaceRefusals(clusterMap *cluster.Map, usage reporting.UsageReport) []s
 		}
 	}
 	if requiredBytes > freeBytes {
-		return []string{fmt.Sprintf("the draining nodes hold %d bytes, and the others have %d free", requiredBytes, freeBytes)}
+		return []string{
+			fmt.Sprintf("the draining nodes hold %d bytes, and the others have %d free", requiredBytes, freeBytes),
+		}
 	}
 	return nil
 }
 
-// listReplicaRefusals names the first tablet that cannot replace its draining members, or would lose its rack tolerance.
+// listReplicaRefusals names the first tablet that cannot replace its draining members, or would lose its rack
+// tolerance.
 func listReplicaRefusals(clusterMap *cluster.Map) []string {
 	// Maintenance only delays a replacement.
-	returning := clusterMap.ListNodes(func(node cluster.Node) bool { return node.IsInMaintenance() && !node.State.NeedsRebuild() })
+	returning := clusterMap.ListNodes(func(node cluster.Node) bool {
+		return node.IsInMaintenance() && !node.State.NeedsRebuild()
+	})
 	clusterMap = clusterMap.PreviewNodes(cluster.ListNodeIDs(returning), markReturned)
 	isDraining := func(member topology.Peer) bool { return clusterMap.Nodes[member.ID].Intent.IsDraining }
 	for _, id := range slices.Sorted(maps.Keys(clusterMap.Tablets)) {
@@ -130,16 +148,24 @@ func listReplicaRefusals(clusterMap *cluster.Map) []string {
 			continue
 		}
 		if placed := voterplan.PlaceMembers(clusterMap, members); slices.ContainsFunc(placed, isDraining) {
-			return []string{fmt.Sprintf("tablet %d needs %d members, and too few other nodes with the %s role are up", id, len(placed), config.RoleMetadata)}
+			return []string{
+				fmt.Sprintf("tablet %d needs %d members, and too few other nodes with the %s role are up", id,
+					len(placed), config.RoleMetadata),
+			}
 		} else if clusterMap.SurvivesRackLoss(members) && !clusterMap.SurvivesRackLoss(placed) {
-			return []string{fmt.Sprintf("too few other racks with the %s role: tablet %d would not survive the loss of a rack", config.RoleMetadata, id)}
+			return []string{
+				fmt.Sprintf("too few other racks with the %s role: tablet %d would not survive the loss of a rack",
+					config.RoleMetadata, id),
+			}
 		}
 	}
 	return nil
 }
 
 // WaitForDrain returns once the selected nodes are empty. It fails if their drain is cancelled or blocked.
-func (client *Client) WaitForDrain(ctx context.Context, selector cluster.NodeSelector, onProgress func(pending string)) error {
+func (client *Client) WaitForDrain(
+	ctx context.Context, selector cluster.NodeSelector, onProgress func(pending string),
+) error {
 	return client.WaitUntil(ctx, func() (string, error) {
 		selected, err := client.selectNodes(ctx, selector)
 		if err != nil {
@@ -172,7 +198,8 @@ func describeDrain(selected selection, usage reporting.UsageReport) (pending str
 		return "", errors.New("the drain is blocked: " + describeRefusals(usage.Drain, "cannot move"))
 	}
 	pending = fmt.Sprintf("%s (%s) and %s remain",
-		english.Plural(total.ShardCount, "shard", ""), config.Size(total.StoredBytes), english.Plural(total.ReplicaCount, "tablet replica", ""))
+		english.Plural(total.ShardCount, "shard", ""), config.Size(total.StoredBytes), english.Plural(
+			total.ReplicaCount, "tablet replica", ""))
 	if total.ShardCount == 0 {
 		return describe.JoinReasons(append([]string{pending}, listReplicaRefusals(selected.Map)...)), nil
 	}
@@ -197,7 +224,9 @@ type DrainPlan struct {
 	Reasons    []string `json:"reasons"`
 }
 
-func newDrainPlan(selected selection, usage reporting.UsageReport, copied reporting.NodeBytes, reasons []string) *DrainPlan {
+func newDrainPlan(
+	selected selection, usage reporting.UsageReport, copied reporting.NodeBytes, reasons []string,
+) *DrainPlan {
 	plan := &DrainPlan{
 		Nodes: newNodeReport(selected, usage).Nodes, CopiedBytesByCohort: map[string]int64{},
 		IsPossible: len(reasons) == 0, Reasons: append([]string{}, reasons...),

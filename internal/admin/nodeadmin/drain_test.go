@@ -18,12 +18,15 @@ import (
 
 // newDrainingMap has a node in each of racks, with 10 bytes free. The first 7 form a tablet, and node 1 is draining.
 func newDrainingMap(racks string) *cluster.Map {
-	clusterMap := &cluster.Map{Config: cluster.Config{Settings: metadata.NewDefaultSettings()}, Nodes: map[topology.NodeID]cluster.Node{}}
+	clusterMap := &cluster.Map{
+		Config: cluster.Config{Settings: metadata.NewDefaultSettings()}, Nodes: map[topology.NodeID]cluster.Node{},
+	}
 	var members []topology.Peer
 	for index, rack := range racks {
 		id := topology.NodeID(index + 1)
 		clusterMap.Nodes[id] = cluster.Node{State: cluster.NodeUp, NodeInfo: cluster.NodeInfo{
-			ID: id, Name: fmt.Sprint(index), Rack: string(rack), Roles: []config.Role{config.RoleStorage, config.RoleMetadata}, FreeBytes: 10,
+			ID: id, Name: fmt.Sprint(index), Rack: string(rack),
+			Roles: []config.Role{config.RoleStorage, config.RoleMetadata}, FreeBytes: 10,
 		}}
 		members = append(members, topology.Peer{ID: id})
 	}
@@ -36,7 +39,8 @@ func TestDrainObstacles(t *testing.T) {
 	require.Contains(t, describe.JoinReasons(listReplicaRefusals(newDrainingMap("abbbcccc"))), "loss of a rack")
 	require.Empty(t, listReplicaRefusals(newDrainingMap("abbbccca")))
 
-	require.Contains(t, describe.JoinReasons(listWriteRefusals(newDrainingMap("abcdefghi"))), "needs 9 storage nodes, and 8")
+	require.Contains(t, describe.JoinReasons(listWriteRefusals(newDrainingMap("abcdefghi"))),
+		"needs 9 storage nodes, and 8")
 	require.Empty(t, listWriteRefusals(newDrainingMap("abcdefghij")))
 
 	for storedBytes, expectedCount := range map[int64]int{60: 0, 61: 1} {
@@ -48,7 +52,9 @@ func TestDrainObstacles(t *testing.T) {
 func TestDrainKeepsRackToleranceOfNewVolumes(t *testing.T) {
 	for racks, expectedCount := range map[string]int{"aaabbbbccc": 1, "aaaabbbccc": 0, "aaaaabbbbb": 0} {
 		draining := newDrainingMap(racks)
-		before := draining.PreviewNodes([]topology.NodeID{1}, func(node *cluster.Node) { node.Intent = cluster.NodeIntent{} })
+		before := draining.PreviewNodes([]topology.NodeID{1}, func(node *cluster.Node) {
+			node.Intent = cluster.NodeIntent{}
+		})
 		before.Config = reconfig.RaiseFailureDomain(before)
 		draining.Config = before.Config
 		require.Len(t, listToleranceRefusals(before, draining), expectedCount, racks)
@@ -59,7 +65,8 @@ func TestDrainKeepsRackToleranceOfNewVolumes(t *testing.T) {
 func selectFirstNode(oldRacks, newRacks string) selection {
 	clusterMap := newDrainingMap(oldRacks + newRacks)
 	for id, node := range clusterMap.Nodes {
-		if node.Cohort, node.Intent = "old", (cluster.NodeIntent{}); int(id) > len(oldRacks) {
+		node.Cohort, node.Intent = "old", (cluster.NodeIntent{})
+		if int(id) > len(oldRacks) {
 			node.Cohort = "new"
 		}
 		clusterMap.Nodes[id] = node
@@ -78,13 +85,22 @@ func TestCohortObstacles(t *testing.T) {
 		"spare node":        {fullRacks + "a", fullRacks, false, 0, "^$"},
 		"single cohort":     {fullRacks, "", false, 0, "^$"},
 		"already too small": {"abcdefghi", "abcdefghi", false, 0, "^$"},
-		"too few nodes":     {fullRacks, fullRacks, false, 0, `cohort old would keep 14 nodes in 5 racks.* needs 15 .* move to cohort new \(6\+3\)`},
-		"too few racks":     {fullRacks + "b", fullRacks, false, 0, "cohort old would keep 15 nodes .* at most 3 in each rack"},
-		"no receiver":       {fullRacks, "a", false, 0, "would be shared"},
-		"allowed":           {fullRacks, fullRacks, true, 150, "^$"},
-		"full receiver":     {fullRacks, fullRacks, true, 151, "holds 151 bytes.* 150 free"},
+		"too few nodes": {
+			fullRacks, fullRacks, false, 0,
+			`cohort old would keep 14 nodes in 5 racks.* needs 15 .* move to cohort new \(6\+3\)`,
+		},
+		"too few racks": {
+			fullRacks + "b", fullRacks, false, 0, "cohort old would keep 15 nodes .* at most 3 in each rack",
+		},
+		"no receiver":   {fullRacks, "a", false, 0, "would be shared"},
+		"allowed":       {fullRacks, fullRacks, true, 150, "^$"},
+		"full receiver": {fullRacks, fullRacks, true, 151, "holds 151 bytes.* 150 free"},
 	} {
-		usage := reporting.UsageReport{Nodes: map[topology.NodeID]reporting.NodeUsage{2: {StoredBytes: test.storedBytes}}}
-		require.Regexp(t, test.expectedPattern, describe.JoinReasons(listCohortRefusals(selectFirstNode(test.oldRacks, test.newRacks), usage, test.allowsOtherCohorts)), name)
+		usage := reporting.UsageReport{
+			Nodes: map[topology.NodeID]reporting.NodeUsage{2: {StoredBytes: test.storedBytes}},
+		}
+		require.Regexp(t, test.expectedPattern,
+			describe.JoinReasons(listCohortRefusals(selectFirstNode(test.oldRacks, test.newRacks), usage,
+				test.allowsOtherCohorts)), name)
 	}
 }

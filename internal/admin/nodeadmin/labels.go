@@ -14,9 +14,11 @@ import (
 	"restripe/internal/erasure"
 )
 
-// ConfirmLabels accepts the changed racks and cohorts of the selected nodes. It returns the changed nodes as they were before,
-// and the fitted profile of each cohort whose policy is too wide for the failure domain.
-func (client *Client) ConfirmLabels(ctx context.Context, selector cluster.NodeSelector) (changed []statusadmin.NodeStatus, narrowed map[string]erasure.Profile, err error) {
+// ConfirmLabels accepts the changed racks and cohorts of the selected nodes. It returns the changed nodes as they were
+// before, and the fitted profile of each cohort whose policy is too wide for the failure domain.
+func (client *Client) ConfirmLabels(
+	ctx context.Context, selector cluster.NodeSelector,
+) (changed []statusadmin.NodeStatus, narrowed map[string]erasure.Profile, err error) {
 	selected, err := client.selectNodes(ctx, selector)
 	if err != nil {
 		return nil, nil, err
@@ -29,7 +31,8 @@ func (client *Client) ConfirmLabels(ctx context.Context, selector cluster.NodeSe
 		}
 	}
 	if len(changed) == 0 {
-		return nil, nil, errkind.Conflict.Errorf("no selected node has an unconfirmed rack or cohort: change its configuration file and restart it first")
+		return nil, nil, errkind.Conflict.Errorf("no selected node has an unconfirmed rack or cohort: change its " +
+			"configuration file and restart it first")
 	}
 	if _, err := adminconn.CallRoot(ctx, client.Conn, membership.ConfirmLabels, request); err != nil {
 		return nil, nil, err

@@ -98,10 +98,14 @@ func (client *Client) ListNodes(ctx context.Context, selector cluster.NodeSelect
 }
 
 func newNodeReport(selected selection, usage reporting.UsageReport) *NodeReport {
-	report, replicaCounts := &NodeReport{Drain: newBacklog(usage.Drain), IsRebalancing: selected.Rebalance.IsRunning()}, selected.CountReplicas()
+	report, replicaCounts := &NodeReport{
+		Drain: newBacklog(usage.Drain), IsRebalancing: selected.Rebalance.IsRunning(),
+	}, selected.CountReplicas()
 	for _, node := range selected.nodes {
 		held := usage.Nodes[node.ID]
-		report.Nodes = append(report.Nodes, NodeEntry{statusadmin.NewNodeStatus(node), held.ShardCount, held.StoredBytes, replicaCounts[uint64(node.ID)]})
+		report.Nodes = append(report.Nodes, NodeEntry{
+			statusadmin.NewNodeStatus(node), held.ShardCount, held.StoredBytes, replicaCounts[uint64(node.ID)],
+		})
 	}
 	return report
 }
@@ -114,7 +118,9 @@ type intentChange struct {
 	maintenanceDuration time.Duration
 }
 
-func (client *Client) changeIntents(ctx context.Context, selector cluster.NodeSelector, change intentChange) (err error) {
+func (client *Client) changeIntents(
+	ctx context.Context, selector cluster.NodeSelector, change intentChange,
+) (err error) {
 	for range maxIntentAttempts {
 		if err = client.tryChangeIntents(ctx, selector, change); !errors.Is(err, membership.ErrIntentsChanged) {
 			break
@@ -132,7 +138,8 @@ func (client *Client) tryChangeIntents(ctx context.Context, selector cluster.Nod
 		return err
 	}
 	request := membership.IntentRequest{
-		Expected: map[topology.NodeID]cluster.NodeIntent{}, Next: map[topology.NodeID]cluster.NodeIntent{}, MaintenanceDuration: change.maintenanceDuration,
+		Expected: map[topology.NodeID]cluster.NodeIntent{}, Next: map[topology.NodeID]cluster.NodeIntent{},
+		MaintenanceDuration: change.maintenanceDuration,
 	}
 	for id, node := range selected.Nodes {
 		if node.Intent != (cluster.NodeIntent{}) {
@@ -151,9 +158,11 @@ func (client *Client) tryChangeIntents(ctx context.Context, selector cluster.Nod
 
 // RemoveNodes removes nodes for good, and revokes their certificates.
 // Each must be drained or, with areDead, down. The shards of dead nodes are then
-// rebuilt at once, so they are refused if some volume cannot be decoded without them and the unresponsive nodes. Unless allowsOtherCohorts is
-// set, they are also refused if their cohort would become too small.
-func (client *Client) RemoveNodes(ctx context.Context, selector cluster.NodeSelector, areDead, allowsOtherCohorts bool) error {
+// rebuilt at once, so they are refused if some volume cannot be decoded without them and the unresponsive nodes. Unless
+// allowsOtherCohorts is set, they are also refused if their cohort would become too small.
+func (client *Client) RemoveNodes(
+	ctx context.Context, selector cluster.NodeSelector, areDead, allowsOtherCohorts bool,
+) error {
 	check := func(selected selection) error {
 		selected, unresponsive, err := client.probeSelection(ctx, selected)
 		if err != nil {
@@ -172,30 +181,39 @@ func (client *Client) RemoveNodes(ctx context.Context, selector cluster.NodeSele
 			case node.IsEmpty():
 				return errkind.Conflict.Errorf("node %s may get new data at any moment: drain it first", node.Name)
 			default:
-				return errkind.Conflict.Errorf("node %s holds %s and %s: drain it, or pass --dead if it will never return",
-					node.Name, english.Plural(node.ShardCount, "shard", ""), english.Plural(node.ReplicaCount, "tablet replica", ""))
+				return errkind.Conflict.Errorf("node %s holds %s and %s: drain it, or pass --dead if it will never "+
+					"return",
+					node.Name, english.Plural(node.ShardCount, "shard", ""), english.Plural(node.ReplicaCount,
+						"tablet replica", ""))
 			}
 		}
 		if deficits := listCohortDeficits(selected); len(deficits) > 0 && !allowsOtherCohorts {
-			return errkind.Conflict.Errorf("the removal is refused: %s", deficits[0].describeRefusal(sharingConsequence))
+			return errkind.Conflict.Errorf("the removal is refused: %s",
+				deficits[0].describeRefusal(sharingConsequence))
 		}
-		stopped := slices.Concat(selected.listIDs(), unresponsive, cluster.ListNodeIDs(selected.ListNodes(cluster.Node.IsInMaintenance)))
-		if reasons := listGatewayRefusals(selected.PreviewNodes(stopped, markStopped), selected.nodes); len(reasons) > 0 {
+		stopped := slices.Concat(selected.listIDs(), unresponsive,
+			cluster.ListNodeIDs(selected.ListNodes(cluster.Node.IsInMaintenance)))
+		if reasons := listGatewayRefusals(selected.PreviewNodes(stopped, markStopped),
+			selected.nodes); len(reasons) > 0 {
 			return errkind.Conflict.Errorf("the removal is refused: %s", describe.JoinReasons(reasons))
 		}
-		preview, err := reporting.CollectPreviews(ctx, client.Cluster, selected.Map, reporting.PreviewRequest{Nodes: selected.listIDs(), AlsoStopped: unresponsive})
+		preview, err := reporting.CollectPreviews(ctx, client.Cluster, selected.Map,
+			reporting.PreviewRequest{Nodes: selected.listIDs(), AlsoStopped: unresponsive})
 		if err == nil && preview.Refusals.VolumeCount > 0 {
-			err = errkind.Conflict.Errorf("without these nodes, %s", describeRefusals(preview.Refusals, "cannot be decoded"))
+			err = errkind.Conflict.Errorf("without these nodes, %s",
+				describeRefusals(preview.Refusals, "cannot be decoded"))
 		}
 		probed := selected.PreviewUnresponsiveNodes(unresponsive)
-		if reasons := listToleranceRefusals(probed, probed.PreviewNodes(selected.listIDs(), cluster.NewDrainChange(false))); err == nil && len(reasons) > 0 {
+		if reasons := listToleranceRefusals(probed,
+			probed.PreviewNodes(selected.listIDs(), cluster.NewDrainChange(false))); err == nil && len(reasons) > 0 {
 			err = errkind.Conflict.Errorf("the removal is refused: %s", describe.JoinReasons(reasons))
 		}
 		return err
 	}
 	gateways := map[topology.NodeID]cluster.Node{}
 	err := client.changeIntents(ctx, selector, intentChange{check: check, apply: func(node *cluster.Node) {
-		if node.Intent = (cluster.NodeIntent{IsRemoved: true}); isUpGateway(*node) {
+		node.Intent = (cluster.NodeIntent{IsRemoved: true})
+		if isUpGateway(*node) {
 			gateways[node.ID] = *node
 		}
 	}})
@@ -221,7 +239,8 @@ func (client *Client) notifyRemovedGateway(ctx context.Context, node cluster.Nod
 	ctx, cancel := context.WithTimeout(ctx, removalNoticeTimeout)
 	defer cancel()
 	return client.WaitUntil(ctx, func() (string, error) {
-		_, err := liveness.ProbeNode.Call(ctx, client.Cluster.RPC, node.GetPeer(), liveness.ProbeRequest{MustSyncMap: true})
+		_, err := liveness.ProbeNode.Call(ctx, client.Cluster.RPC, node.GetPeer(),
+			liveness.ProbeRequest{MustSyncMap: true})
 		if err == nil || errors.Is(err, syscall.ECONNREFUSED) {
 			return "", nil
 		}
@@ -231,5 +250,6 @@ func (client *Client) notifyRemovedGateway(ctx context.Context, node cluster.Nod
 
 // describeRefusals gives the reason of the first volume only, as the others usually share it.
 func describeRefusals(refusals reporting.Backlog, predicate string) string {
-	return fmt.Sprintf("%s %s (volume %s: %s)", english.Plural(refusals.VolumeCount, "volume", ""), predicate, refusals.Blocked[0].Volume, refusals.Blocked[0].Reason)
+	return fmt.Sprintf("%s %s (volume %s: %s)", english.Plural(refusals.VolumeCount, "volume", ""), predicate,
+		refusals.Blocked[0].Volume, refusals.Blocked[0].Reason)
 }

@@ -52,11 +52,14 @@ func (client *Client) PlanRebalance(ctx context.Context, cohorts []string) (*Reb
 	}
 	plan, err := converter.RunRebalancePass(ctx, client.Cluster, clusterMap, cohorts, usage, 0)
 	report := &RebalanceReport{
-		IsRunning: clusterMap.Rebalance.IsRunning(), MovingCount: usage.Moves.VolumeCount, Planned: newBacklog(plan.Planned), PlannedBytes: plan.PlannedBytes,
+		IsRunning: clusterMap.Rebalance.IsRunning(), MovingCount: usage.Moves.VolumeCount,
+		Planned: newBacklog(plan.Planned), PlannedBytes: plan.PlannedBytes,
 	}
 	for _, node := range clusterMap.ListNodes(cluster.Node.IsUpStorage) {
 		if load, exists := plan.Balance[node.ID]; exists {
-			report.Nodes = append(report.Nodes, RebalanceNode{node.Name, node.Cohort, usage.Nodes[node.ID].StoredBytes, load.StoredBytes, load.TargetBytes})
+			report.Nodes = append(report.Nodes, RebalanceNode{
+				node.Name, node.Cohort, usage.Nodes[node.ID].StoredBytes, load.StoredBytes, load.TargetBytes,
+			})
 		}
 	}
 	return report, err
@@ -64,7 +67,8 @@ func (client *Client) PlanRebalance(ctx context.Context, cohorts []string) (*Reb
 
 // StartRebalance starts or resumes a rebalance of cohorts, or of all if that is empty.
 func (client *Client) StartRebalance(ctx context.Context, cohorts []string) error {
-	_, err := adminconn.CallRoot(ctx, client.Conn, coordinator.SetRebalance, coordinator.RebalanceRequest{IsRunning: true, Cohorts: cohorts})
+	_, err := adminconn.CallRoot(ctx, client.Conn, coordinator.SetRebalance,
+		coordinator.RebalanceRequest{IsRunning: true, Cohorts: cohorts})
 	return err
 }
 

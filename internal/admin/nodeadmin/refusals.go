@@ -25,16 +25,19 @@ func markStopped(node *cluster.Node) {
 // markReturned is the change of cluster.Map.PreviewNodes for a node whose outage and maintenance end.
 func markReturned(node *cluster.Node) { node.State, node.Intent.MaintenanceExpiry = cluster.NodeUp, 0 }
 
-// listPlacementRefusals returns the error that writes would get after change has been applied to the nodes of ids, either at once
-// or after the absent nodes have returned. It omits an error that change does not cause, so that a full cluster can be maintained,
-// and one that listWriteRefusals names.
+// listPlacementRefusals returns the error that writes would get after change has been applied to the nodes of ids,
+// either at once or after the absent nodes have returned. It omits an error that change does not cause, so that a full
+// cluster can be maintained, and one that listWriteRefusals names.
 func listPlacementRefusals(clusterMap *cluster.Map, ids []topology.NodeID, change func(*cluster.Node)) []string {
 	if len(listWriteRefusals(clusterMap.PreviewNodes(ids, change))) > 0 {
 		return nil
 	}
-	expected := cluster.ListNodeIDs(clusterMap.ListNodes(func(node cluster.Node) bool { return !node.State.NeedsRebuild() }))
+	expected := cluster.ListNodeIDs(clusterMap.ListNodes(func(node cluster.Node) bool {
+		return !node.State.NeedsRebuild()
+	}))
 	for _, before := range []*cluster.Map{clusterMap, clusterMap.PreviewNodes(expected, markReturned)} {
-		if err := allocator.CheckWritable(before.PreviewNodes(ids, change)); err != nil && allocator.CheckWritable(before) == nil {
+		if err := allocator.CheckWritable(before.PreviewNodes(ids, change)); err != nil &&
+			allocator.CheckWritable(before) == nil {
 			return []string{"writes would be refused: " + err.Error()}
 		}
 	}
@@ -53,7 +56,8 @@ func listGatewayRefusals(remaining *cluster.Map, nodes []cluster.Node) []string 
 	return nil
 }
 
-const sharingConsequence = "its volumes would be shared with other cohorts, and converted to the most durable of their profiles"
+const sharingConsequence = "its volumes would be shared with other cohorts, and converted to the most durable of " +
+	"their profiles"
 
 // cohortDeficit is a cohort that is too small for a volume without some selected nodes, and not with them.
 type cohortDeficit struct {
@@ -70,9 +74,13 @@ func listCohortDeficits(selected selection) (deficits []cohortDeficit) {
 		sizes = append(sizes, remaining.GetCohortSize(cohort))
 	}
 	for _, size := range sizes {
-		others := slices.DeleteFunc(slices.Clone(sizes), func(other cluster.CohortSize) bool { return other.Name == size.Name || len(other.Nodes) == 0 })
+		others := slices.DeleteFunc(slices.Clone(sizes), func(other cluster.CohortSize) bool {
+			return other.Name == size.Name || len(other.Nodes) == 0
+		})
 		if len(others) > 0 && size.HasBecomeTooSmall(selected.GetCohortSize(size.Name)) {
-			deficits = append(deficits, cohortDeficit{size, slices.DeleteFunc(others, func(other cluster.CohortSize) bool { return !other.HasEnoughNodes() })})
+			deficits = append(deficits, cohortDeficit{
+				size, slices.DeleteFunc(others, func(other cluster.CohortSize) bool { return !other.HasEnoughNodes() }),
+			})
 		}
 	}
 	return deficits
@@ -103,9 +111,11 @@ func listCohortRefusals(selected selection, usage reporting.UsageReport, allowsO
 		case !allowsOtherCohorts && len(names) == 0:
 			reasons = append(reasons, deficit.describeRefusal(sharingConsequence))
 		case !allowsOtherCohorts:
-			reasons = append(reasons, deficit.describeRefusal("its volumes would move to cohort "+strings.Join(names, " or ")+" and take that profile"))
+			reasons = append(reasons, deficit.describeRefusal(
+				"its volumes would move to cohort "+strings.Join(names, " or ")+" and take that profile"))
 		case len(names) > 0 && storedBytes > freeBytes:
-			reasons = append(reasons, fmt.Sprintf("%s; it holds %d bytes, and the cohorts that can take its volumes have %d free", deficit.size, storedBytes, freeBytes))
+			reasons = append(reasons, fmt.Sprintf("%s; it holds %d bytes, and the cohorts that can take its volumes "+
+				"have %d free", deficit.size, storedBytes, freeBytes))
 		}
 	}
 	return reasons

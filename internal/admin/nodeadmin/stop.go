@@ -22,13 +22,15 @@ import (
 	"restripe/internal/tablet"
 )
 
-// loadBalancerDelay lets a load balancer that polls every 2 seconds find a gateway ready twice, before the next one stops.
+// loadBalancerDelay lets a load balancer that polls every 2 seconds find a gateway ready twice, before the next one
+// stops.
 const loadBalancerDelay = 6 * time.Second
 
 // ErrUnsafeStop means that some nodes should not be stopped now.
 const ErrUnsafeStop errkind.Kind = "unsafe stop"
 
-// StopReport says whether Nodes may stop. Nodes that are down, unresponsive, unaudited or in maintenance count as stopped already.
+// StopReport says whether Nodes may stop. Nodes that are down, unresponsive, unaudited or in maintenance count as
+// stopped already.
 type StopReport struct {
 	IsSafe bool     `json:"safe"`
 	Nodes  []string `json:"nodes"`
@@ -38,7 +40,8 @@ type StopReport struct {
 	MinFaultTolerance int `json:"min_fault_tolerance"`
 	// Reasons is empty if the stop is safe.
 	Reasons []string `json:"reasons"`
-	// leaderCount is the number of tablets that the nodes lead and could hand over. openCount volumes on them take writes.
+	// leaderCount is the number of tablets that the nodes lead and could hand over. openCount volumes on them take
+	// writes.
 	leaderCount, openCount int
 	// lacksMaintenance is true if one of Nodes is not in maintenance.
 	lacksMaintenance bool
@@ -65,7 +68,8 @@ func (client *Client) CheckStop(ctx context.Context, selector cluster.NodeSelect
 	return client.checkStop(ctx, selected)
 }
 
-// probeSelection returns selected under a map that has the verdicts of fresh probes, and the nodes that are unresponsive.
+// probeSelection returns selected under a map that has the verdicts of fresh probes, and the nodes that are
+// unresponsive.
 func (client *Client) probeSelection(ctx context.Context, selected selection) (selection, []topology.NodeID, error) {
 	unresponsive, err := client.ListUnresponsiveNodes(ctx)
 	if err != nil {
@@ -104,15 +108,18 @@ func (client *Client) checkStop(ctx context.Context, selected selection) (*StopR
 	}
 	stopped := clusterMap.PreviewNodes(slices.Concat(request.Nodes, request.AlsoStopped), markStopped)
 	report := &StopReport{
-		MinFaultTolerance: min(preview.MinTolerance, clusterMap.Settings.Code.ParitySlots), StoppedNodes: []string{}, Reasons: []string{}, openCount: preview.OpenCount,
+		MinFaultTolerance: min(preview.MinTolerance, clusterMap.Settings.Code.ParitySlots), StoppedNodes: []string{},
+		Reasons: []string{}, openCount: preview.OpenCount,
 	}
 	if preview.Refusals.VolumeCount > 0 {
-		report.Reasons = append(report.Reasons, describeRefusals(preview.Refusals, english.PluralWord(preview.Refusals.VolumeCount, "is", "are")+" at risk"))
+		report.Reasons = append(report.Reasons, describeRefusals(preview.Refusals,
+			english.PluralWord(preview.Refusals.VolumeCount, "is", "are")+" at risk"))
 	}
 	selected = selected.updateMap(clusterMap)
 	report.addNodes(stopped, selected.nodes)
 	if slices.ContainsFunc(selected.nodes, cluster.Node.IsUpStorage) {
-		report.Reasons = append(report.Reasons, listPlacementRefusals(clusterMap.PreviewNodes(unresponsive, markStopped), request.Nodes, markStopped)...)
+		report.Reasons = append(report.Reasons,
+			listPlacementRefusals(clusterMap.PreviewNodes(unresponsive, markStopped), request.Nodes, markStopped)...)
 	}
 	for _, membership := range health.Memberships {
 		report.addTablet(clusterMap, stopped, membership, request.Nodes)
@@ -126,7 +133,9 @@ func (report *StopReport) addNodes(stopped *cluster.Map, nodes []cluster.Node) {
 		report.Nodes = append(report.Nodes, node.Name)
 		report.lacksMaintenance = report.lacksMaintenance || !stopped.Nodes[node.ID].IsInMaintenance()
 	}
-	for _, node := range stopped.ListNodes(func(node cluster.Node) bool { return node.State == cluster.NodeDown || node.State == cluster.NodeLost }) {
+	for _, node := range stopped.ListNodes(func(node cluster.Node) bool {
+		return node.State == cluster.NodeDown || node.State == cluster.NodeLost
+	}) {
 		if !slices.Contains(report.Nodes, node.Name) {
 			report.StoppedNodes = append(report.StoppedNodes, node.Name)
 		}
@@ -138,7 +147,9 @@ func (report *StopReport) addNodes(stopped *cluster.Map, nodes []cluster.Node) {
 }
 
 // addTablet checks every step of a change of members, because the change can advance between the check and the stop.
-func (report *StopReport) addTablet(clusterMap, stopped *cluster.Map, membership replicaset.Membership, ids []topology.NodeID) {
+func (report *StopReport) addTablet(
+	clusterMap, stopped *cluster.Map, membership replicaset.Membership, ids []topology.NodeID,
+) {
 	var refusal error
 	for _, voters := range membership.ListVoterSets(clusterMap) {
 		remainingCount, selectedCount := 0, 0
@@ -179,7 +190,8 @@ func checkSpaceAfterStop(stopped *cluster.Map, voters []tablet.Member, lowIDs []
 	for _, member := range voters {
 		member.IsVoter, member.IsCurrent = true, member.IsCurrent || !member.IsVoter
 		before = append(before, member)
-		member.IsAwaited, member.IsCurrent = false, member.IsCurrent && stopped.Nodes[member.Peer.ID].State == cluster.NodeUp
+		member.IsAwaited, member.IsCurrent = false, member.IsCurrent &&
+			stopped.Nodes[member.Peer.ID].State == cluster.NodeUp
 		after = append(after, member)
 	}
 	isLow := func(id topology.NodeID) bool { return slices.Contains(lowIDs, id) }
@@ -198,7 +210,9 @@ type MaintenanceRequest struct {
 }
 
 // StartMaintenance returns once the nodes may be stopped: they are in maintenance, take no writes and lead no tablet.
-func (client *Client) StartMaintenance(ctx context.Context, request MaintenanceRequest, onProgress func(pending string)) (report *StopReport, err error) {
+func (client *Client) StartMaintenance(
+	ctx context.Context, request MaintenanceRequest, onProgress func(pending string),
+) (report *StopReport, err error) {
 	check := func(selected selection) (err error) {
 		if report, err = client.checkStop(ctx, selected); err != nil || request.IsForced {
 			return err
@@ -206,7 +220,8 @@ func (client *Client) StartMaintenance(ctx context.Context, request MaintenanceR
 		return report.GetError()
 	}
 	err = client.WaitUntil(ctx, func() (string, error) {
-		err := client.changeIntents(ctx, request.NodeSelector, intentChange{check: check, maintenanceDuration: request.Duration})
+		err := client.changeIntents(ctx, request.NodeSelector,
+			intentChange{check: check, maintenanceDuration: request.Duration})
 		if request.ShouldWait && errkind.GetKind(err) == ErrUnsafeStop {
 			onProgress(err.Error())
 			return err.Error(), nil
@@ -233,7 +248,8 @@ func (report *StopReport) describePendingStop(isForced bool) (string, error) {
 	isBusy := report.leaderCount+report.openCount > 0
 	switch {
 	case report.lacksMaintenance && (isBusy || !isForced):
-		return "", errkind.Conflict.Errorf("the maintenance has expired or been ended before the nodes could be stopped")
+		return "", errkind.Conflict.Errorf("the maintenance has expired or been ended before the nodes could be " +
+			"stopped")
 	case !report.IsSafe && !isForced:
 		return "maintenance has started, but " + report.GetError().Error(), nil
 	case isBusy:
@@ -246,7 +262,9 @@ func (report *StopReport) describePendingStop(isForced bool) (string, error) {
 // EndMaintenance returns the selected nodes to service. One that has been down for the repair delay is then lost.
 func (client *Client) EndMaintenance(ctx context.Context, selector cluster.NodeSelector, shouldWait bool) error {
 	if shouldWait {
-		if err := client.WaitUntil(ctx, func() (string, error) { return client.describeAbsentNode(ctx, selector) }); err != nil {
+		if err := client.WaitUntil(ctx, func() (string, error) {
+			return client.describeAbsentNode(ctx, selector)
+		}); err != nil {
 			return err
 		}
 	}

@@ -28,7 +28,9 @@ import (
 
 func TestStopIsNotGrantedAfterItsMaintenanceHasExpired(t *testing.T) {
 	for _, expiry := range []int64{0, 1} {
-		clusterMap := newDrainingMap("abcdefghijk").PreviewNodes([]topology.NodeID{2}, func(node *cluster.Node) { node.Intent.MaintenanceExpiry = expiry })
+		clusterMap := newDrainingMap("abcdefghijk").PreviewNodes([]topology.NodeID{2}, func(node *cluster.Node) {
+			node.Intent.MaintenanceExpiry = expiry
+		})
 		report := &StopReport{IsSafe: true}
 		report.addNodes(clusterMap, []cluster.Node{clusterMap.Nodes[2]})
 		pending, err := report.describePendingStop(false)
@@ -42,7 +44,8 @@ func TestStopCheckAcceptsNoReplyFromBeforeItsStart(t *testing.T) {
 	endpoint := rpctest.StartEndpoint(t, rpctest.NewCredentials(t), topology.Peer{ID: 1})
 	leaders := make(chan *tablet.Leader, 1)
 	host, err := tablet.OpenHost(tablet.HostOptions{
-		Directory: "metadata", FileSystem: vfs.NewMem(), Self: endpoint.Peer, Server: endpoint.Server, Client: endpoint.Client,
+		Directory: "metadata", FileSystem: vfs.NewMem(), Self: endpoint.Peer, Server: endpoint.Server,
+		Client: endpoint.Client,
 		OnLeadership: func(ctx context.Context, leader *tablet.Leader) {
 			select {
 			case leaders <- leader:
@@ -53,17 +56,25 @@ func TestStopCheckAcceptsNoReplyFromBeforeItsStart(t *testing.T) {
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, host.Close()) })
 	var oldestReplyTime atomic.Pointer[time.Time]
-	liveness.CheckNodes.Handle(host, func(context.Context, *tablet.Leader, tablet.RequestID, time.Duration) ([]topology.NodeID, error) {
+	liveness.CheckNodes.Handle(host, func(
+		context.Context, *tablet.Leader, tablet.RequestID, time.Duration,
+	) ([]topology.NodeID, error) {
 		return nil, nil
 	})
-	clusterstate.GetReport.Handle(host, func(_ context.Context, _ *tablet.Leader, _ tablet.RequestID, maxAge time.Duration) (clusterstate.Report, error) {
+	clusterstate.GetReport.Handle(host, func(
+		_ context.Context, _ *tablet.Leader, _ tablet.RequestID, maxAge time.Duration,
+	) (clusterstate.Report, error) {
 		oldestReplyTime.Store(new(time.Now().Add(-maxAge)))
 		return clusterstate.Report{}, errkind.Invalid.Errorf("the test root has no report")
 	})
 	members := []topology.Peer{endpoint.Peer}
 	require.NoError(t, tablet.Bootstrap(t.Context(), endpoint.Client, metadata.RootTablet, members))
 	<-leaders
-	client := New(&adminconn.Conn{Cluster: &mapclient.Client{Router: routing.NewRouter(endpoint.Client, func(tablet.ID) []topology.Peer { return members })}})
+	client := New(&adminconn.Conn{
+		Cluster: &mapclient.Client{Router: routing.NewRouter(endpoint.Client, func(tablet.ID) []topology.Peer {
+			return members
+		})},
+	})
 
 	var startedAt time.Time
 	// A loaded machine can make the root unavailable for a while.
@@ -76,7 +87,8 @@ func TestStopCheckAcceptsNoReplyFromBeforeItsStart(t *testing.T) {
 }
 
 func TestStopCheckCoversEveryStepOfAChangeOfMembers(t *testing.T) {
-	// members has a letter for each server: a voter, a learner, a voter that is short of space, or a voter of only the incoming or the outgoing half of a joint membership.
+	// members has a letter for each server: a voter, a learner, a voter that is short of space, or a voter of only the
+	// incoming or the outgoing half of a joint membership.
 	for _, testCase := range []struct {
 		members        string
 		move           cluster.ReplicaMove
@@ -95,19 +107,27 @@ func TestStopCheckCoversEveryStepOfAChangeOfMembers(t *testing.T) {
 		{"svvvvvvv", cluster.ReplicaMove{}, []topology.NodeID{1, 2, 3}, ""},
 		{"sssvvvvv", cluster.ReplicaMove{}, []topology.NodeID{4}, ""},
 	} {
-		delta, membership := cluster.Delta{Tablets: []cluster.Tablet{{ID: 1, Move: testCase.move}}}, replicaset.Membership{Tablet: 1}
+		delta, membership := cluster.Delta{
+			Tablets: []cluster.Tablet{{ID: 1, Move: testCase.move}},
+		}, replicaset.Membership{Tablet: 1}
 		for index, kind := range testCase.members {
-			info := cluster.NodeInfo{ID: topology.NodeID(index + 1), Rack: fmt.Sprint(index), Roles: []config.Role{config.RoleMetadata}}
+			info := cluster.NodeInfo{
+				ID: topology.NodeID(index + 1), Rack: fmt.Sprint(index), Roles: []config.Role{config.RoleMetadata},
+			}
 			delta.Nodes = append(delta.Nodes, cluster.Node{NodeInfo: info, State: cluster.NodeUp})
 			if kind == 's' {
 				membership.MembersLowOnSpace = append(membership.MembersLowOnSpace, info.ID)
 			}
 			membership.Members = append(membership.Members,
-				tablet.Member{Peer: info.GetPeer(), IsVoter: kind != 'l', IsCurrent: kind != 'l', IsJoining: kind == 'i', IsLeaving: kind == 'o'})
+				tablet.Member{
+					Peer: info.GetPeer(), IsVoter: kind != 'l', IsCurrent: kind != 'l', IsJoining: kind == 'i',
+					IsLeaving: kind == 'o',
+				})
 		}
 		clusterMap := (&cluster.Map{Config: cluster.Config{Settings: metadata.NewDefaultSettings()}}).ApplyDelta(delta)
 		report := &StopReport{}
-		report.addTablet(clusterMap, clusterMap.PreviewNodes(testCase.stopped, markStopped), membership, testCase.stopped)
+		report.addTablet(clusterMap, clusterMap.PreviewNodes(testCase.stopped, markStopped), membership,
+			testCase.stopped)
 		if testCase.expectedReason == "" {
 			require.Empty(t, report.Reasons, "%+v", testCase)
 			continue

@@ -41,11 +41,13 @@ type lossBroadcast struct {
 }
 
 // DeclareLost lets the recoveries that are running go ahead without the lost servers, and returns once every tablet has
-// a leader. It needs none before: it calls the seeds and the members that they name, and then the other servers of the map.
+// a leader. It needs none before: it calls the seeds and the members that they name, and then the other servers of the
+// map.
 func (client *Client) DeclareLost(ctx context.Context, declaration tablet.LossDeclaration) (*LossReport, error) {
 	for _, address := range declaration.Addresses {
 		if _, _, err := net.SplitHostPort(address); err != nil {
-			return nil, errkind.Invalid.Errorf("%q is not a server's HOST:PORT address: names cannot be resolved without a leader", address)
+			return nil, errkind.Invalid.Errorf("%q is not a server's HOST:PORT address: names cannot be resolved "+
+				"without a leader", address)
 		}
 	}
 	broadcast := &lossBroadcast{
@@ -109,7 +111,8 @@ func (broadcast *lossBroadcast) sendTo(ctx context.Context, address string) {
 	broadcast.calls.Go(func() {
 		callCtx, cancel := context.WithTimeout(ctx, adminconn.ProbeTimeout)
 		defer cancel()
-		recoveries, err := tablet.DeclareLost(callCtx, broadcast.client, topology.Peer{Address: address}, broadcast.declaration)
+		recoveries, err := tablet.DeclareLost(callCtx, broadcast.client, topology.Peer{Address: address},
+			broadcast.declaration)
 		broadcast.mutex.Lock()
 		defer broadcast.mutex.Unlock()
 		switch report := &broadcast.report; {
@@ -128,7 +131,9 @@ func (broadcast *lossBroadcast) sendTo(ctx context.Context, address string) {
 
 // addRecovery requires the mutex.
 func (broadcast *lossBroadcast) addRecovery(ctx context.Context, recovery tablet.PendingRecovery) {
-	if slices.ContainsFunc(recovery.AbsentVoters, func(voter topology.Peer) bool { return slices.Contains(broadcast.declaration.Addresses, voter.Address) }) {
+	if slices.ContainsFunc(recovery.AbsentVoters, func(voter topology.Peer) bool {
+		return slices.Contains(broadcast.declaration.Addresses, voter.Address)
+	}) {
 		broadcast.report.RecoveringTablets = append(broadcast.report.RecoveringTablets, recovery.Tablet)
 	}
 	for _, member := range recovery.Members {

@@ -17,8 +17,9 @@ import (
 	"restripe/internal/storage/shardstore"
 )
 
-// ReleaseQuarantine lets garbage collection delete what the restored metadata does not list. It refuses while an object is
-// unreadable and the restore may have missed shard files, because that object may need them and the quarantined ones.
+// ReleaseQuarantine lets garbage collection delete what the restored metadata does not list. It refuses while an object
+// is unreadable and the restore may have missed shard files, because that object may need them and the quarantined
+// ones.
 func (client *Client) ReleaseQuarantine(ctx context.Context) error {
 	return client.sendRelease(ctx, func(clusterMap *cluster.Map) (membership.ReleaseRequest, error) {
 		return client.checkRelease(ctx, clusterMap)
@@ -27,11 +28,15 @@ func (client *Client) ReleaseQuarantine(ctx context.Context) error {
 
 // ForceQuarantineRelease is ReleaseQuarantine without its check.
 func (client *Client) ForceQuarantineRelease(ctx context.Context) error {
-	return client.sendRelease(ctx, func(*cluster.Map) (membership.ReleaseRequest, error) { return membership.ReleaseRequest{}, nil })
+	return client.sendRelease(ctx, func(*cluster.Map) (membership.ReleaseRequest, error) {
+		return membership.ReleaseRequest{}, nil
+	})
 }
 
 // sendRelease repeats newRequest and the release while the cluster is unavailable, as it is in an election.
-func (client *Client) sendRelease(ctx context.Context, newRequest func(*cluster.Map) (membership.ReleaseRequest, error)) error {
+func (client *Client) sendRelease(
+	ctx context.Context, newRequest func(*cluster.Map) (membership.ReleaseRequest, error),
+) error {
 	// A retry before the first map could outlast a restore, and release a quarantine that has begun after the command.
 	if client.Cluster.GetMap().Version == 0 {
 		if _, err := client.Cluster.SyncMap(ctx); err != nil {
@@ -54,12 +59,15 @@ func (client *Client) sendRelease(ctx context.Context, newRequest func(*cluster.
 	})
 }
 
-func (client *Client) checkRelease(ctx context.Context, clusterMap *cluster.Map) (request membership.ReleaseRequest, err error) {
+func (client *Client) checkRelease(
+	ctx context.Context, clusterMap *cluster.Map,
+) (request membership.ReleaseRequest, err error) {
 	if !clusterMap.Restore.HasQuarantine {
 		return membership.ReleaseRequest{HasSeenNoQuarantine: true}, nil
 	}
 	if clusterMap.Restore.HasLostMoves {
-		return request, errkind.Conflict.Errorf("the release is refused: %s; or give them up with --abandon-unreadable", statusadmin.LostMovesProblem)
+		return request, errkind.Conflict.Errorf("the release is refused: %s; or give them up with --abandon-unreadable",
+			statusadmin.LostMovesProblem)
 	}
 	checkedEpoch := clusterMap.Restore.Epoch
 	hasUnreadable, err := client.hasUnreadableObject(ctx)
@@ -74,7 +82,8 @@ func (client *Client) checkRelease(ctx context.Context, clusterMap *cluster.Map)
 		return request, err
 	}
 	if clusterMap.Restore.Epoch != checkedEpoch || clusterMap.Restore.HasLostMoves {
-		return request, errkind.Conflict.Errorf("the release is refused: another quarantine has begun during its checks, see `restripe status`")
+		return request, errkind.Conflict.Errorf("the release is refused: another quarantine has begun during its " +
+			"checks, see `restripe status`")
 	}
 	if !hasUnreadable {
 		return request, nil
@@ -84,8 +93,10 @@ func (client *Client) checkRelease(ctx context.Context, clusterMap *cluster.Map)
 		return request, err
 	}
 	if missedFiles := describeMissedFiles(clusterMap.Restore, holderNames); missedFiles != "" {
-		return request, errkind.Conflict.Errorf("the release is refused: %s, and the objects of `restripe object damaged --unreadable` may need them. "+
-			"Start all storage nodes, back up and restore again; or delete those objects; or give them up with --abandon-unreadable", missedFiles)
+		return request, errkind.Conflict.Errorf("the release is refused: %s, and the objects of `restripe object "+
+			"damaged --unreadable` may need them. "+
+			"Start all storage nodes, back up and restore again; or delete those objects; or give them up with "+
+			"--abandon-unreadable", missedFiles)
 	}
 	request.HasUnreadableObjects = true
 	for _, node := range clusterMap.ListNodes(clusterMap.Restore.IsUnsurveyed) {
@@ -95,12 +106,14 @@ func (client *Client) checkRelease(ctx context.Context, clusterMap *cluster.Map)
 }
 
 func (client *Client) hasUnreadableObject(ctx context.Context) (bool, error) {
-	damaged, err := client.data.ListDamagedObjects(ctx, dataadmin.DamageRequest{MinCondition: redundancy.Unverified, Limit: 1})
+	damaged, err := client.data.ListDamagedObjects(ctx,
+		dataadmin.DamageRequest{MinCondition: redundancy.Unverified, Limit: 1})
 	return err == nil && len(damaged.Objects) > 0, err
 }
 
-// scrubRestoredRows waits for a scrub that follows restore. The restore verifies a row only if it finds a copy of it, so any
-// other row may be a freed one whose holes a copy of the files has filled. Its moved bytes may be on nodes that no record lists.
+// scrubRestoredRows waits for a scrub that follows restore. The restore verifies a row only if it finds a copy of it,
+// so any other row may be a freed one whose holes a copy of the files has filled. Its moved bytes may be on nodes that
+// no record lists.
 func (client *Client) scrubRestoredRows(ctx context.Context, restore cluster.Restore) (hasUnreadable bool, err error) {
 	if !restore.HasScrubRequest {
 		if err := client.data.Scrub(ctx, false); err != nil {
@@ -118,10 +131,12 @@ func (client *Client) scrubRestoredRows(ctx context.Context, restore cluster.Res
 	if hasUnreadable, err = client.hasUnreadableObject(ctx); hasUnreadable || scrubErr == nil {
 		return hasUnreadable, err
 	}
-	return false, fmt.Errorf("the restore may have missed moved objects, so a release without --abandon-unreadable needs a complete scrub: %w", scrubErr)
+	return false, fmt.Errorf("the restore may have missed moved objects, so a release without --abandon-unreadable "+
+		"needs a complete scrub: %w", scrubErr)
 }
 
-// listUnsurveyedHolders returns the names of the nodes that may hold quarantined shard files which the restore has not seen.
+// listUnsurveyedHolders returns the names of the nodes that may hold quarantined shard files which the restore has not
+// seen.
 func (client *Client) listUnsurveyedHolders(ctx context.Context, clusterMap *cluster.Map) (names []string, err error) {
 	for _, node := range clusterMap.ListNodes(clusterMap.Restore.IsUnsurveyed) {
 		if mayHold, err := client.mayHoldQuarantinedFiles(ctx, node, clusterMap.Restore); err != nil {
@@ -144,7 +159,9 @@ func describeMissedFiles(restore cluster.Restore, holderNames []string) string {
 	return ""
 }
 
-func (client *Client) mayHoldQuarantinedFiles(ctx context.Context, node cluster.Node, restore cluster.Restore) (bool, error) {
+func (client *Client) mayHoldQuarantinedFiles(
+	ctx context.Context, node cluster.Node, restore cluster.Restore,
+) (bool, error) {
 	if node.State != cluster.NodeUp {
 		return true, nil
 	}

@@ -91,7 +91,8 @@ func (client *Client) buildStatus(ctx context.Context, getReport func() (cluster
 }
 
 // WaitUntilHealthy waits until every volume and tablet is at full redundancy and every node that is up is audited.
-// It ignores Status.Outages, so that it also serves an operator who restarts the only gateway or extends a full cluster.
+// It ignores Status.Outages, so that it also serves an operator who restarts the only gateway or extends a full
+// cluster.
 func (client *Client) WaitUntilHealthy(ctx context.Context) error {
 	_, err := client.WaitForRedundancy(ctx)
 	return err

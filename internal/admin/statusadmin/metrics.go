@@ -26,15 +26,21 @@ func (client *Client) GetNodeMetrics(ctx context.Context, name string) ([]byte, 
 }
 
 // GetNodeProfile returns a profile of one node's process, in the format of pprof.
-func (client *Client) GetNodeProfile(ctx context.Context, name string, request telemetry.ProfileRequest) ([]byte, error) {
+func (client *Client) GetNodeProfile(
+	ctx context.Context, name string, request telemetry.ProfileRequest,
+) ([]byte, error) {
 	if _, err := client.Cluster.SyncMap(ctx); err != nil {
 		return nil, err
 	}
 	return callNamedNode(ctx, client, telemetry.GetProfile, name, request)
 }
 
-func callNamedNode[Request any](ctx context.Context, client *Client, method rpc.Method[Request, []byte], name string, request Request) ([]byte, error) {
-	nodes := client.Cluster.GetMap().ListNodes(func(node cluster.Node) bool { return node.Name == name && node.State != cluster.NodeReplaced })
+func callNamedNode[Request any](
+	ctx context.Context, client *Client, method rpc.Method[Request, []byte], name string, request Request,
+) ([]byte, error) {
+	nodes := client.Cluster.GetMap().ListNodes(func(node cluster.Node) bool {
+		return node.Name == name && node.State != cluster.NodeReplaced
+	})
 	if len(nodes) == 0 {
 		return nil, errkind.NotFound.Errorf("no node is named %q", name)
 	}
@@ -47,7 +53,9 @@ func (client *Client) CollectReadLatencies(ctx context.Context) map[string]telem
 	var mutex sync.Mutex
 	var calls errgroup.Group
 	calls.SetLimit(gatewayConcurrency)
-	for _, node := range client.Cluster.GetMap().ListNodes(func(node cluster.Node) bool { return node.State == cluster.NodeUp && node.HasRole(config.RoleGateway) }) {
+	for _, node := range client.Cluster.GetMap().ListNodes(func(node cluster.Node) bool {
+		return node.State == cluster.NodeUp && node.HasRole(config.RoleGateway)
+	}) {
 		calls.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, gatewayTimeout)
 			defer cancel()

@@ -13,8 +13,10 @@ import (
 // NewNodeStatus describes node by its record alone.
 func NewNodeStatus(node cluster.Node) NodeStatus {
 	entry := NodeStatus{
-		Name: node.Name, ID: node.ID.String(), Address: node.Address, Rack: node.Rack, Cohort: node.Cohort, IsDraining: node.Intent.IsDraining,
-		State: node.State.String(), Reason: node.DownReason.String(), CapacityBytes: node.CapacityBytes, FreeBytes: node.FreeBytes,
+		Name: node.Name, ID: node.ID.String(), Address: node.Address, Rack: node.Rack, Cohort: node.Cohort,
+		IsDraining: node.Intent.IsDraining,
+		State:      node.State.String(), Reason: node.DownReason.String(), CapacityBytes: node.CapacityBytes,
+		FreeBytes:         node.FreeBytes,
 		UnconfirmedLabels: node.UnconfirmedLabels, Release: node.Release.Version,
 	}
 	if node.IsInMaintenance() {
@@ -29,7 +31,8 @@ func NewNodeStatus(node cluster.Node) NodeStatus {
 func (status *Status) addDiskWarnings(clusterMap *cluster.Map, report clusterstate.Report) {
 	for id, disk := range report.Disks {
 		if disk.IsSlow {
-			status.Warnings = append(status.Warnings, fmt.Sprintf("the disk of node %s is slow: its operations keep taking over %s, which delays repairs and conversions",
+			status.Warnings = append(status.Warnings, fmt.Sprintf("the disk of node %s is slow: its operations keep "+
+				"taking over %s, which delays repairs and conversions",
 				clusterMap.Nodes[id].Name, liveness.SlowDiskCallDuration))
 		}
 	}
@@ -45,7 +48,8 @@ func (status *Status) addDiskRefusals(disks map[topology.NodeID]liveness.DiskRep
 		addWarning := func(disk, consequence, refusal string) {
 			if refusal != "" {
 				status.Warnings = append(status.Warnings,
-					fmt.Sprintf("the %s disk of node %s refuses writes, so %s: %s", disk, node.Name, consequence, refusal))
+					fmt.Sprintf("the %s disk of node %s refuses writes, so %s: %s", disk, node.Name, consequence,
+						refusal))
 			}
 		}
 		refusals := refusalsByID[node.ID]
@@ -60,12 +64,14 @@ func (status *Status) addLabelWarnings(clusterMap *cluster.Map) {
 	for _, node := range clusterMap.ListNodes(func(node cluster.Node) bool {
 		return node.State != cluster.NodeReplaced && node.UnconfirmedLabels != nil
 	}) {
-		status.Warnings = append(status.Warnings, fmt.Sprintf("node %s is configured with %s, and keeps %s: correct its file, or run `restripe node confirm %s`",
+		status.Warnings = append(status.Warnings, fmt.Sprintf("node %s is configured with %s, and keeps %s: correct "+
+			"its file, or run `restripe node confirm %s`",
 			node.Name, node.UnconfirmedLabels, node.GetLabels(), node.Name))
 	}
 }
 
-// addClockSkews requires that the nodes have been added. A wrong clock is only a warning, because the other clocks outvote it.
+// addClockSkews requires that the nodes have been added. A wrong clock is only a warning, because the other clocks
+// outvote it.
 func (status *Status) addClockSkews(skews map[topology.NodeID]time.Duration) {
 	skewsByID := map[string]time.Duration{}
 	for id, skew := range skews {
@@ -81,6 +87,7 @@ func (status *Status) addClockSkews(skews map[topology.NodeID]time.Duration) {
 			direction = "behind"
 		}
 		status.Nodes[index].ClockSkewSeconds = skew.Seconds()
-		status.Warnings = append(status.Warnings, fmt.Sprintf("the clock of node %s is %s %s the cluster time", node.Name, skew.Abs(), direction))
+		status.Warnings = append(status.Warnings,
+			fmt.Sprintf("the clock of node %s is %s %s the cluster time", node.Name, skew.Abs(), direction))
 	}
 }

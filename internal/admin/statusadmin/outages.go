@@ -28,7 +28,8 @@ func listOutages(clusterMap *cluster.Map, report clusterstate.Report) []string {
 		outages = append(outages, "writes are refused: "+err.Error())
 	}
 	if blockCount := report.Summary.UndecodableBlockCount; blockCount > 0 {
-		outages = append(outages, english.Plural(int(blockCount), "block", "")+" cannot be decoded: `restripe object damaged --unreadable` lists the objects")
+		outages = append(outages, english.Plural(int(blockCount), "block", "")+" cannot be decoded: `restripe "+
+			"object damaged --unreadable` lists the objects")
 	}
 	for _, membership := range report.Memberships {
 		isLowOnSpace := func(id topology.NodeID) bool { return slices.Contains(membership.MembersLowOnSpace, id) }

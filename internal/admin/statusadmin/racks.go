@@ -17,8 +17,8 @@ import (
 
 // RackLossStatus says what the loss of one more rack would leave of the data. Shards that are missing now count too.
 type RackLossStatus struct {
-	// MinFaultTolerance is the number of further node losses that all data survives without any one rack. It is negative
-	// if the loss of a rack makes data unreadable.
+	// MinFaultTolerance is the number of further node losses that all data survives without any one rack. It is
+	// negative if the loss of a rack makes data unreadable.
 	MinFaultTolerance            int           `json:"min_fault_tolerance"`
 	LogicalBytesByFaultTolerance map[int]int64 `json:"logical_bytes_by_fault_tolerance"`
 	// WorstRack leaves the most bytes without any parity, and is empty if no rack leaves any.
@@ -70,7 +70,8 @@ func (status *Status) addDownRacks() {
 	}
 	rackCount := len(status.DownRacks)
 	status.Problems = slices.Insert(status.Problems, 0, fmt.Sprintf("%s %s %s down, with %s",
-		english.PluralWord(rackCount, "rack", ""), describe.JoinNames(status.DownRacks), english.PluralWord(rackCount, "is", "are"),
+		english.PluralWord(rackCount, "rack", ""), describe.JoinNames(status.DownRacks),
+		english.PluralWord(rackCount, "is", "are"),
 		english.Plural(failedCount, "node", "")))
 }
 
@@ -99,8 +100,10 @@ func listFailureDomainWarnings(clusterMap *cluster.Map) (warnings []string) {
 		}
 	}
 	if clusterMap.DeclinedDomain > domain && !clusterMap.Wave.IsActive() {
-		warnings = append(warnings, fmt.Sprintf("the failure domain has been lowered to %s, although every policy could "+
-			"survive the loss of a %s: `restripe settings --failure-domain %[2]s` raises it", domain, clusterMap.DeclinedDomain))
+		warnings = append(warnings, fmt.Sprintf("the failure domain has been lowered to %s, although every policy "+
+			"could "+
+			"survive the loss of a %s: `restripe settings --failure-domain %[2]s` raises it", domain,
+			clusterMap.DeclinedDomain))
 	}
 	if clusterMap.IsPausedByUpgrade {
 		warnings = append(warnings, fmt.Sprintf("the upgrade has set the failure domain to %s and paused conversions, "+

@@ -43,7 +43,8 @@ type Status struct {
 	ColdStartTolerance int `json:"cold_start_tolerance"`
 	// ColdStartAdvice says which metadata servers would raise it, or is empty.
 	ColdStartAdvice string `json:"cold_start_advice,omitempty"`
-	// OldMetadataDiskTolerance is the number of metadata servers that can return with old disks without the loss of a write.
+	// OldMetadataDiskTolerance is the number of metadata servers that can return with old disks without the loss of a
+	// write.
 	OldMetadataDiskTolerance int `json:"old_metadata_disk_tolerance"`
 	// LogicalBytesOffPolicy is stored in a profile other than its cohorts' policy.
 	LogicalBytesOffPolicy int64 `json:"logical_bytes_off_policy"`
@@ -53,7 +54,8 @@ type Status struct {
 	LogicalBytesOverridden int64 `json:"logical_bytes_overridden"`
 	// LogicalBytesNotRackTolerant has more chunks of a stripe in one rack than the stripe has parities.
 	LogicalBytesNotRackTolerant int64 `json:"logical_bytes_not_rack_tolerant"`
-	// LogicalBytesRackVulnerable would be unreadable after the loss of a rack now. It also counts the nodes that are down and the damaged shards.
+	// LogicalBytesRackVulnerable would be unreadable after the loss of a rack now. It also counts the nodes that are
+	// down and the damaged shards.
 	LogicalBytesRackVulnerable int64 `json:"logical_bytes_rack_vulnerable"`
 	// RackLoss is nil if there is no data.
 	RackLoss *RackLossStatus `json:"after_rack_loss,omitempty"`
@@ -145,7 +147,8 @@ type NodeStatus struct {
 	IsDraining    bool   `json:"draining"`
 	// UnconfirmedLabels is nil unless the node's configuration file has another rack or cohort than Rack and Cohort.
 	UnconfirmedLabels *cluster.NodeLabels `json:"unconfirmed,omitempty"`
-	// ClockSkewSeconds is how far the node's wall clock is ahead of the cluster time. It is 0 up to a difference of 5 seconds.
+	// ClockSkewSeconds is how far the node's wall clock is ahead of the cluster time. It is 0 up to a difference of 5
+	// seconds.
 	ClockSkewSeconds float64 `json:"clock_skew_seconds,omitempty"`
 	// IsLowOnMetadataSpace means that the disk of the node's tablet replicas is low on space.
 	IsLowOnMetadataSpace bool `json:"low_on_metadata_space,omitempty"`

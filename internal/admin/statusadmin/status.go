@@ -50,21 +50,26 @@ func newStatus(clusterMap *cluster.Map, report clusterstate.Report) *Status {
 	status.addRegression(clusterMap.Restore, report)
 	status.addReportGaps(presence, report)
 	for id, failure := range report.SweepFailures {
-		status.Warnings = append(status.Warnings, fmt.Sprintf("the sweep of node %s is failing: %s", clusterMap.Nodes[id].Name, failure))
+		status.Warnings = append(status.Warnings,
+			fmt.Sprintf("the sweep of node %s is failing: %s", clusterMap.Nodes[id].Name, failure))
 	}
 	if summary.LogicalBytesNotRackTolerant > 0 {
-		status.Warnings = append(status.Warnings, fmt.Sprintf("%s would not survive the loss of a rack, and are relocated once enough racks have nodes "+
+		status.Warnings = append(status.Warnings, fmt.Sprintf("%s would not survive the loss of a rack, and are "+
+			"relocated once enough racks have nodes "+
 			"in service with free space", humanize.IBytesN(uint64(summary.LogicalBytesNotRackTolerant), 3)))
 	}
 	if summary.LogicalBytesOverridden > 0 {
-		status.Warnings = append(status.Warnings, fmt.Sprintf("%s in shared volumes follow another cohort's more durable policy; "+
-			"`restripe node rebalance` undoes this once their own cohort has enough nodes", humanize.IBytesN(uint64(summary.LogicalBytesOverridden), 3)))
+		status.Warnings = append(status.Warnings, fmt.Sprintf("%s in shared volumes follow another cohort's more "+
+			"durable policy; "+
+			"`restripe node rebalance` undoes this once their own cohort has enough nodes", humanize.IBytesN(
+			uint64(summary.LogicalBytesOverridden), 3)))
 	}
 	if summary.Packing.Failure != "" {
 		status.Warnings = append(status.Warnings, "packing or compaction is failing: "+summary.Packing.Failure)
 	}
 	if cohorts := clusterMap.ListPausedCohorts(); len(cohorts) > 0 {
-		status.Warnings = append(status.Warnings, fmt.Sprintf("conversions are paused in %s until `restripe convert resume`", describe.JoinNames(cohorts)))
+		status.Warnings = append(status.Warnings,
+			fmt.Sprintf("conversions are paused in %s until `restripe convert resume`", describe.JoinNames(cohorts)))
 	}
 	status.addLabelWarnings(clusterMap)
 	status.addDiskWarnings(clusterMap, report)
@@ -145,7 +150,8 @@ func (status *Status) addProblem(format string, arguments ...any) {
 func (status *Status) addRegression(restore cluster.Restore, report clusterstate.Report) {
 	refusal, isRootRefused := report.TabletFailures[metadata.RootTablet]
 	if isRootRefused {
-		status.addProblem("%s: if those nodes have followed a second root, stop its members and restart the nodes without root-lineage.json; otherwise %s",
+		status.addProblem("%s: if those nodes have followed a second root, stop its members and restart the nodes "+
+			"without root-lineage.json; otherwise %s",
 			refusal, fencing.RegressionRemedy)
 	}
 	if isRootRefused || restore.HasLostMoves {
@@ -158,23 +164,29 @@ func (status *Status) addUnreadableData(summary reporting.Summary) {
 	status.LogicalBytesRackVulnerable = summary.LogicalBytesRackVulnerable
 	if summary.LostRowVolumeCount > 0 {
 		status.MinFaultTolerance = min(status.MinFaultTolerance, redundancy.LostRowHealth.FaultTolerance)
-		status.Outages = append(status.Outages, fmt.Sprintf("a restore has not found some rows of %s: `restripe object damaged --unreadable` lists the objects",
+		status.Outages = append(status.Outages, fmt.Sprintf("a restore has not found some rows of %s: `restripe "+
+			"object damaged --unreadable` lists the objects",
 			english.Plural(summary.LostRowVolumeCount, "volume", "")))
 	}
 	if summary.LogicalBytesUnreachable > 0 {
-		status.Outages = append(status.Outages, fmt.Sprintf("reads are refused: too many nodes are down for volumes with %s; "+
-			"`restripe object damaged --unreadable` lists the objects", humanize.IBytesN(uint64(summary.LogicalBytesUnreachable), 3)))
+		status.Outages = append(status.Outages, fmt.Sprintf("reads are refused: too many nodes are down for volumes "+
+			"with %s; "+
+			"`restripe object damaged --unreadable` lists the objects", humanize.IBytesN(
+			uint64(summary.LogicalBytesUnreachable), 3)))
 	}
 }
 
 func (status *Status) addNodes(clusterMap *cluster.Map) {
-	for _, node := range clusterMap.ListNodes(func(node cluster.Node) bool { return node.State != cluster.NodeReplaced }) {
+	for _, node := range clusterMap.ListNodes(func(node cluster.Node) bool {
+		return node.State != cluster.NodeReplaced
+	}) {
 		status.Nodes = append(status.Nodes, NewNodeStatus(node))
 	}
 	nodeCounts := clusterMap.CountCohortNodes()
 	for _, cohort := range slices.Sorted(maps.Keys(nodeCounts)) {
 		status.Cohorts = append(status.Cohorts, CohortStatus{
-			Name: cohort, Profile: clusterMap.GetPolicy(cohort).Profile, NodeCount: nodeCounts[cohort], IsPaused: clusterMap.IsCohortPaused(cohort),
+			Name: cohort, Profile: clusterMap.GetPolicy(cohort).Profile, NodeCount: nodeCounts[cohort],
+			IsPaused:      clusterMap.IsCohortPaused(cohort),
 			FittedProfile: clusterMap.FitProfile(clusterMap.GetPolicy(cohort).Profile),
 		})
 	}
@@ -222,7 +234,8 @@ func (status *Status) addTablet(presence nodePresence, membership replicaset.Mem
 		entry.Health, entry.IsHealthy = HealthHealthy, true
 	}
 	if membership.DeletionFailure != "" {
-		status.Warnings = append(status.Warnings, fmt.Sprintf("tablet %d cannot delete old shards: %s", entry.ID, membership.DeletionFailure))
+		status.Warnings = append(status.Warnings,
+			fmt.Sprintf("tablet %d cannot delete old shards: %s", entry.ID, membership.DeletionFailure))
 	}
 	status.MinFaultTolerance = min(status.MinFaultTolerance, presumedCount-quorum)
 	status.Tablets = append(status.Tablets, entry)
@@ -232,7 +245,8 @@ func (status *Status) addTablet(presence nodePresence, membership replicaset.Mem
 const LostMovesProblem = "the metadata has lost committed moves, so all shard files are quarantined: " +
 	"take a backup and restore it, which finds the moved objects"
 
-const resumedQuarantineWarning = "the quarantine has resumed, because a storage node that the restore has not seen has returned: " +
+const resumedQuarantineWarning = "the quarantine has resumed, because a storage node that the restore has not seen " +
+	"has returned: " +
 	"back up and restore again if objects are unreadable, and release the quarantine"
 
 func (status *Status) addUpgrade(upgrade *configadmin.UpgradeStatus) {

@@ -20,7 +20,8 @@ import (
 
 // statusScenario is a cluster of 12 nodes with all roles, which are the voters of tablet 1.
 type statusScenario struct {
-	// The first downCount nodes are down, the next unresponsiveCount are unresponsive, and the next laggingCount are not current.
+	// The first downCount nodes are down, the next unresponsiveCount are unresponsive, and the next laggingCount are
+	// not current.
 	downCount, unresponsiveCount, laggingCount int
 	stale                                      *clusterstate.StaleTablet
 	failure                                    string
@@ -37,8 +38,9 @@ func (scenario statusScenario) buildStatus() *Status {
 	for index := range 12 {
 		node := cluster.Node{State: cluster.NodeUp, NodeInfo: cluster.NodeInfo{
 			ID: topology.NodeID(index + 1), Name: fmt.Sprint("n", index), Rack: fmt.Sprint("r", index),
-			Address: fmt.Sprintf("host%d:1", index), Cohort: config.DefaultCohort, CapacityBytes: 1 << 40, FreeBytes: 1 << 39,
-			Roles: []config.Role{config.RoleStorage, config.RoleGateway, config.RoleMetadata},
+			Address: fmt.Sprintf("host%d:1", index), Cohort: config.DefaultCohort, CapacityBytes: 1 << 40,
+			FreeBytes: 1 << 39,
+			Roles:     []config.Role{config.RoleStorage, config.RoleGateway, config.RoleMetadata},
 		}}
 		if index < scenario.downCount {
 			node.State = cluster.NodeDown
@@ -46,7 +48,8 @@ func (scenario statusScenario) buildStatus() *Status {
 			report.UnresponsiveNodes = append(report.UnresponsiveNodes, node.ID)
 		}
 		isCurrent := index >= scenario.downCount+scenario.unresponsiveCount+scenario.laggingCount
-		membership.Members = append(membership.Members, tablet.Member{Peer: node.GetPeer(), IsVoter: true, IsCurrent: isCurrent})
+		membership.Members = append(membership.Members,
+			tablet.Member{Peer: node.GetPeer(), IsVoter: true, IsCurrent: isCurrent})
 		entry.Members = append(entry.Members, node.GetPeer())
 		delta.Nodes = append(delta.Nodes, node)
 	}
@@ -69,22 +72,27 @@ func TestStatusDistinguishesUnknownFromOutage(t *testing.T) {
 		expectedTolerance int
 		isToleranceKnown  bool
 	}{
-		"all answer":              {statusScenario{}, HealthHealthy, 3, true},
-		"late tablet":             {statusScenario{stale: late}, HealthUnknown, 3, false},
-		"outdated summary":        {statusScenario{stale: outdated}, HealthUnknown, 3, false},
-		"late tablet and nodes":   {statusScenario{stale: late, unresponsiveCount: 12}, HealthUnknown, 3, false},
-		"error beside late nodes": {statusScenario{stale: late, unresponsiveCount: 12, failure: "no leader"}, HealthUnknown, 3, false},
-		"late voters":             {statusScenario{unresponsiveCount: 11}, HealthUnknown, 3, false},
-		"lagging quorum":          {statusScenario{laggingCount: 11}, HealthUnknown, 3, false},
-		"lagging minority":        {statusScenario{laggingCount: 3}, HealthDegraded, 2, true},
-		"late tablet, 3 down":     {statusScenario{stale: late, downCount: 3}, HealthDegraded, 2, false},
-		"quorum is down":          {statusScenario{stale: late, downCount: 6}, HealthOutage, -1, true},
-		"members answer, no lead": {statusScenario{stale: late, unresponsiveCount: 1, failure: "no leader"}, HealthOutage, -1, true},
+		"all answer":            {statusScenario{}, HealthHealthy, 3, true},
+		"late tablet":           {statusScenario{stale: late}, HealthUnknown, 3, false},
+		"outdated summary":      {statusScenario{stale: outdated}, HealthUnknown, 3, false},
+		"late tablet and nodes": {statusScenario{stale: late, unresponsiveCount: 12}, HealthUnknown, 3, false},
+		"error beside late nodes": {
+			statusScenario{stale: late, unresponsiveCount: 12, failure: "no leader"}, HealthUnknown, 3, false,
+		},
+		"late voters":         {statusScenario{unresponsiveCount: 11}, HealthUnknown, 3, false},
+		"lagging quorum":      {statusScenario{laggingCount: 11}, HealthUnknown, 3, false},
+		"lagging minority":    {statusScenario{laggingCount: 3}, HealthDegraded, 2, true},
+		"late tablet, 3 down": {statusScenario{stale: late, downCount: 3}, HealthDegraded, 2, false},
+		"quorum is down":      {statusScenario{stale: late, downCount: 6}, HealthOutage, -1, true},
+		"members answer, no lead": {
+			statusScenario{stale: late, unresponsiveCount: 1, failure: "no leader"}, HealthOutage, -1, true,
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			test.scenario.dataTolerance = 3
 			status := test.scenario.buildStatus()
-			require.Equal(t, test.expectedHealth, status.Health, "outages %q, problems %q", status.Outages, status.Problems)
+			require.Equal(t, test.expectedHealth, status.Health, "outages %q, problems %q", status.Outages,
+				status.Problems)
 			require.Equal(t, test.expectedTolerance, status.MinFaultTolerance)
 			require.Equal(t, test.isToleranceKnown, status.IsFaultToleranceKnown)
 			require.Equal(t, test.expectedHealth == HealthHealthy, len(status.Problems) == 0)
@@ -105,14 +113,20 @@ func TestStatusWarnsOfTabletThatOneRackCanStop(t *testing.T) {
 	for racks, isExpected := range map[string]bool{"aaabbbcc": false, "aaaabcde": true, "aaaaabcd": true} {
 		delta := cluster.Delta{Config: &cluster.Config{Settings: metadata.NewDefaultSettings()}}
 		for index, rack := range racks {
-			info := cluster.NodeInfo{ID: topology.NodeID(index + 1), Rack: string(rack), Roles: []config.Role{config.RoleMetadata}}
+			info := cluster.NodeInfo{
+				ID: topology.NodeID(index + 1), Rack: string(rack), Roles: []config.Role{config.RoleMetadata},
+			}
 			delta.Nodes = append(delta.Nodes, cluster.Node{NodeInfo: info, State: cluster.NodeUp})
 		}
 		clusterMap, membership := new(cluster.Map).ApplyDelta(delta), replicaset.Membership{Tablet: 1}
 		for _, node := range clusterMap.Nodes {
-			membership.Members = append(membership.Members, tablet.Member{Peer: node.GetPeer(), IsVoter: true, IsCurrent: true})
+			membership.Members = append(membership.Members,
+				tablet.Member{Peer: node.GetPeer(), IsVoter: true, IsCurrent: true})
 		}
-		warnings := newStatus(clusterMap, clusterstate.Report{Memberships: []replicaset.Membership{membership}}).Warnings
-		require.Equal(t, isExpected, strings.Contains(describe.JoinReasons(warnings), "the metadata of 1 tablet would not survive the loss of a rack"), racks)
+		warnings := newStatus(clusterMap,
+			clusterstate.Report{Memberships: []replicaset.Membership{membership}}).Warnings
+		require.Equal(t, isExpected,
+			strings.Contains(describe.JoinReasons(warnings),
+				"the metadata of 1 tablet would not survive the loss of a rack"), racks)
 	}
 }

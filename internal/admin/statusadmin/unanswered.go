@@ -65,7 +65,8 @@ func (status *Status) addLateAnswers(noun string, names []string) {
 	if len(names) == 1 {
 		status.addUnknown("%s %s did not answer in time", noun, names[0])
 	} else if len(names) > 1 {
-		status.addUnknown("%s did not answer in time: %s", english.Plural(len(names), noun, ""), describe.JoinNames(names))
+		status.addUnknown("%s did not answer in time: %s", english.Plural(len(names), noun, ""),
+			describe.JoinNames(names))
 	}
 }
 

@@ -52,11 +52,13 @@ func describeMetadataDeficit(clusterMap *cluster.Map, plannedCount int) string {
 	if parityCount < erasure.MaxParitySlots || voterCount >= fullCount {
 		return ""
 	}
-	remedy := fmt.Sprintf("run %d metadata servers, with at most %d in a rack", fullCount, clusterMap.GetVoterRackLimit())
+	remedy := fmt.Sprintf("run %d metadata servers, with at most %d in a rack", fullCount,
+		clusterMap.GetVoterRackLimit())
 	if plannedCount >= fullCount {
 		remedy = fmt.Sprintf("the tablets are growing to %d voters", fullCount)
 	}
-	return fmt.Sprintf("%d parities tolerate %[1]d faults, but metadata with %s tolerates %s, and %s in a cold start: %s",
+	return fmt.Sprintf("%d parities tolerate %[1]d faults, but metadata with %s tolerates %s, and %s in a cold "+
+		"start: %s",
 		parityCount, english.Plural(voterCount, "voter", ""),
 		english.Plural(replica.GetToleratedStaleCount(voterCount), "old disk", ""),
 		english.Plural(tablet.GetColdStartTolerance(voterCount), "absent server", ""), remedy)
@@ -115,8 +117,10 @@ func (status *Status) addVoterRackWarning(clusterMap *cluster.Map, memberships [
 		}
 	}
 	if status.NotRackTolerantTabletCount > 0 {
-		status.Warnings = append(status.Warnings, fmt.Sprintf("the metadata of %s would not survive the loss of a rack: run %d metadata servers, with at most %d in a rack",
-			english.Plural(status.NotRackTolerantTabletCount, "tablet", ""), clusterMap.GetFullVoterCount(), clusterMap.GetVoterRackLimit()))
+		status.Warnings = append(status.Warnings, fmt.Sprintf("the metadata of %s would not survive the loss of a "+
+			"rack: run %d metadata servers, with at most %d in a rack",
+			english.Plural(status.NotRackTolerantTabletCount, "tablet", ""), clusterMap.GetFullVoterCount(),
+			clusterMap.GetVoterRackLimit()))
 	}
 }
 
@@ -124,13 +128,16 @@ func (status *Status) addVoterRackWarning(clusterMap *cluster.Map, memberships [
 func (status *Status) addDivergedReplicas(clusterMap *cluster.Map, membership replicaset.Membership) {
 	for _, member := range membership.Members {
 		if member.HasDiverged {
-			status.addProblem("the replica of tablet %d on node %s has diverged from its leader, and may hold writes that the tablet has lost: "+
-				"stop the node, move its metadata directory to a safe location, and start it", membership.Tablet, clusterMap.Nodes[member.Peer.ID].Name)
+			status.addProblem("the replica of tablet %d on node %s has diverged from its leader, and may hold "+
+				"writes that the tablet has lost: "+
+				"stop the node, move its metadata directory to a safe location, and start it", membership.Tablet,
+				clusterMap.Nodes[member.Peer.ID].Name)
 		}
 	}
 }
 
-// addMetadataSpaceWarnings requires that the nodes have been added. Low space is only a warning, because no redundancy is lost.
+// addMetadataSpaceWarnings requires that the nodes have been added. Low space is only a warning, because no redundancy
+// is lost.
 func (status *Status) addMetadataSpaceWarnings(memberships []replicaset.Membership) {
 	isLowByID := map[string]bool{}
 	for _, membership := range memberships {
@@ -141,7 +148,8 @@ func (status *Status) addMetadataSpaceWarnings(memberships []replicaset.Membersh
 	for index, node := range status.Nodes {
 		if isLowByID[node.ID] {
 			status.Nodes[index].IsLowOnMetadataSpace = true
-			status.Warnings = append(status.Warnings, fmt.Sprintf("the metadata disk of node %s is low on space: free some, or its tablets may refuse writes", node.Name))
+			status.Warnings = append(status.Warnings, fmt.Sprintf("the metadata disk of node %s is low on space: "+
+				"free some, or its tablets may refuse writes", node.Name))
 		}
 	}
 }

@@ -45,7 +45,9 @@ func (client *Client) ListCohorts(ctx context.Context, names []string) ([]Cohort
 		return nil, err
 	}
 	cohorts, err := adminconn.CallRoot(ctx, client.Conn, advice.ListCohorts, metadata.Empty{})
-	return slices.DeleteFunc(cohorts, func(cohort Cohort) bool { return len(names) > 0 && !slices.Contains(names, cohort.Name) }), err
+	return slices.DeleteFunc(cohorts, func(cohort Cohort) bool {
+		return len(names) > 0 && !slices.Contains(names, cohort.Name)
+	}), err
 }
 
 // ImportHistories stores the failure data of cohorts in one transaction.
@@ -71,13 +73,16 @@ func (client *Client) ApplyAdvice(ctx context.Context, cohorts []Cohort) (report
 		}
 	}
 	if len(pausedCohorts) > 0 {
-		return report, errkind.Conflict.Errorf("the advice is not applied to %s, where conversions are paused: run `restripe convert resume` first", describe.JoinNames(pausedCohorts))
+		return report, errkind.Conflict.Errorf("the advice is not applied to %s, where conversions are paused: run "+
+			"`restripe convert resume` first", describe.JoinNames(pausedCohorts))
 	}
 	return report, nil
 }
 
 // PlanConversionWithBounds is PlanConversion with a RowCost for each profile that the selected cohorts would leave.
-func (client *Client) PlanConversionWithBounds(ctx context.Context, request ConversionRequest) (*ConversionReport, error) {
+func (client *Client) PlanConversionWithBounds(
+	ctx context.Context, request ConversionRequest,
+) (*ConversionReport, error) {
 	report, err := client.PlanConversion(ctx, request)
 	if err != nil {
 		return nil, err

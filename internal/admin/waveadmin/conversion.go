@@ -31,11 +31,14 @@ func newReport(progress wave.Progress, now time.Time) *ConversionReport {
 	total.AddTotals(progress.Remaining)
 	report := &ConversionReport{
 		StartedAt: wave.StartedAt.UTC(), EndedAt: progress.EndedAt.UTC(), Window: progress.Window,
-		WaveID: wave.ID, Targets: wave.Targets, LogicalBytes: total.LogicalBytes, ConvertedBytes: progress.Converted.LogicalBytes,
-		RemainingVolumeCount: progress.Backlog.VolumeCount, StoredBytesChange: total.StoredBytesChange, ForcedMoveBytes: progress.ForcedMoveBytes,
+		WaveID: wave.ID, Targets: wave.Targets, LogicalBytes: total.LogicalBytes,
+		ConvertedBytes:       progress.Converted.LogicalBytes,
+		RemainingVolumeCount: progress.Backlog.VolumeCount, StoredBytesChange: total.StoredBytesChange,
+		ForcedMoveBytes: progress.ForcedMoveBytes,
 		SpaceShortfalls: progress.Shortfalls,
 		Measured:        progress.Measured.Conversion, Repair: progress.Measured.Repair, Scrub: progress.Measured.Scrub,
-		PerNode: progress.NodeLoad, Minimum: total.Minimum, FullRewrite: total.FullRewrite, Blocked: append([]reporting.BlockedVolume{}, progress.Backlog.Blocked...),
+		PerNode: progress.NodeLoad, Minimum: total.Minimum, FullRewrite: total.FullRewrite,
+		Blocked: append([]reporting.BlockedVolume{}, progress.Backlog.Blocked...),
 		State: map[cluster.WaveState]string{
 			cluster.WaveRunning: ConversionRunning, cluster.WavePaused: ConversionPaused,
 			cluster.WaveCancelled: ConversionCancelled, cluster.WaveFinished: ConversionFinished,
@@ -59,7 +62,8 @@ func newReport(progress wave.Progress, now time.Time) *ConversionReport {
 	case progress.IsWindowClosed && (progress.Remaining.LogicalBytes > 0 || progress.ObservedAt.IsZero()):
 		report.setWaiting(now)
 	}
-	if report.DurationSeconds = progress.EndedAt.Sub(wave.StartedAt).Seconds(); wave.IsActive() {
+	report.DurationSeconds = progress.EndedAt.Sub(wave.StartedAt).Seconds()
+	if wave.IsActive() {
 		report.DurationSeconds = max(0, now.Sub(wave.StartedAt).Seconds())
 	}
 	report.ProgressFraction = report.estimateProgress(progress.RetiringBytes)
@@ -77,7 +81,8 @@ func (report *ConversionReport) setWaiting(now time.Time) {
 // listAwaitedBacklogs returns the backlogs of those of cohorts that have one and are not paused.
 func listAwaitedBacklogs(progress wave.Progress, cohorts []string) (backlogs []reporting.Backlog) {
 	for _, cohort := range cohorts {
-		if backlog := progress.CohortBacklogs[cohort]; backlog.VolumeCount > 0 && !slices.Contains(progress.PausedCohorts, cohort) {
+		if backlog := progress.CohortBacklogs[cohort]; backlog.VolumeCount > 0 &&
+			!slices.Contains(progress.PausedCohorts, cohort) {
 			backlogs = append(backlogs, backlog)
 		}
 	}
@@ -87,7 +92,9 @@ func listAwaitedBacklogs(progress wave.Progress, cohorts []string) (backlogs []r
 // areCohortsBlocked reports whether the unpaused ones of cohorts have volumes left, and all of those are blocked.
 func areCohortsBlocked(progress wave.Progress, cohorts []string) bool {
 	backlogs := listAwaitedBacklogs(progress, cohorts)
-	return len(backlogs) > 0 && !slices.ContainsFunc(backlogs, func(backlog reporting.Backlog) bool { return !backlog.IsBlocked() })
+	return len(backlogs) > 0 && !slices.ContainsFunc(backlogs, func(backlog reporting.Backlog) bool {
+		return !backlog.IsBlocked()
+	})
 }
 
 // estimateProgress also counts network bytes, because ConvertedBytes advances only when a whole volume commits.
@@ -103,8 +110,8 @@ func (report *ConversionReport) estimateProgress(retiringBytes int64) float64 {
 	return min(fraction, maxUnfinishedFraction)
 }
 
-// PlanConversion returns the size and costs of a wave without starting it. Its duration is estimated from the cap and the
-// rates of the disks.
+// PlanConversion returns the size and costs of a wave without starting it. Its duration is estimated from the cap and
+// the rates of the disks.
 func (client *Client) PlanConversion(ctx context.Context, request ConversionRequest) (*ConversionReport, error) {
 	if _, err := client.Cluster.SyncMap(ctx); err != nil {
 		return nil, err
@@ -148,7 +155,9 @@ func (client *Client) GetConversion(ctx context.Context) (*ConversionReport, err
 
 // WaitForConversion waits until the requested cohorts of started have their profile and the old parity is deleted. It
 // follows a later wave that keeps those targets. The last report is returned even with an error.
-func (client *Client) WaitForConversion(ctx context.Context, started *ConversionReport, onProgress func(*ConversionReport)) (*ConversionReport, error) {
+func (client *Client) WaitForConversion(
+	ctx context.Context, started *ConversionReport, onProgress func(*ConversionReport),
+) (*ConversionReport, error) {
 	report := started
 	var blockage adminconn.BlockageTimer
 	cohorts := started.requestedCohorts
@@ -166,10 +175,12 @@ func (client *Client) WaitForConversion(ctx context.Context, started *Conversion
 				return "", fmt.Errorf("the conversion of cohort %s was cancelled", cohort)
 			}
 			if target != started.Targets[cohort] {
-				return "", fmt.Errorf("wave %d has superseded the conversion of cohort %s to %s", progress.Wave.ID, cohort, started.Targets[cohort])
+				return "", fmt.Errorf("wave %d has superseded the conversion of cohort %s to %s", progress.Wave.ID,
+					cohort, started.Targets[cohort])
 			}
 		}
-		if report = newReport(progress, client.Cluster.Router.GetClock().GetTime()); onProgress != nil {
+		report = newReport(progress, client.Cluster.Router.GetClock().GetTime())
+		if onProgress != nil {
 			onProgress(report)
 		}
 		description := describe.FormatBacklog(progress.Backlog, "conversion")
@@ -182,7 +193,8 @@ func (client *Client) WaitForConversion(ctx context.Context, started *Conversion
 			return "", client.checkWaveFits(ctx, progress.Wave, cohorts)
 		case report.State == ConversionCancelled:
 			return "", errors.New("the conversion was cancelled")
-		case blockage.AddObservation(areCohortsBlocked(progress, cohorts), progress.ObservedAt) > adminconn.BlockedTimeout:
+		case blockage.AddObservation(areCohortsBlocked(progress, cohorts),
+			progress.ObservedAt) > adminconn.BlockedTimeout:
 			return "", cmp.Or(client.checkWaveFits(ctx, progress.Wave, cohorts), errors.New(description))
 		}
 		return description, nil
@@ -249,8 +261,8 @@ func (client *Client) ResumeConversion(ctx context.Context, cohorts ...string) e
 	return client.setWaveState(ctx, cluster.WaveRunning, cohorts, time.Time{})
 }
 
-// CancelConversion takes cohorts out of the active wave, or ends it if there are none. Converted volumes stay converted,
-// and new ones get the earlier profile.
+// CancelConversion takes cohorts out of the active wave, or ends it if there are none. Converted volumes stay
+// converted, and new ones get the earlier profile.
 func (client *Client) CancelConversion(ctx context.Context, cohorts ...string) error {
 	return client.setWaveState(ctx, cluster.WaveCancelled, cohorts, time.Time{})
 }
@@ -291,7 +303,8 @@ func (client *Client) ListConversions(ctx context.Context, limit int) (Conversio
 	return history, err
 }
 
-// SumConversionCaps returns the bytes per second that the storage nodes of a wave's cohorts may send for it, by the cached map.
+// SumConversionCaps returns the bytes per second that the storage nodes of a wave's cohorts may send for it, by the
+// cached map.
 func (client *Client) SumConversionCaps(wave *ConversionReport) (bytesPerSecond float64) {
 	clusterMap := client.Cluster.GetMap()
 	for _, node := range clusterMap.ListNodes(cluster.Node.IsUpStorage) {

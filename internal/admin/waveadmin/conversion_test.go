@@ -15,9 +15,13 @@ func TestProgressCountsTrafficOfUncommittedVolumes(t *testing.T) {
 		state         cluster.WaveState
 		measuredBytes int64
 		expected      float64
-	}{{cluster.WaveRunning, 40, 0.5}, {cluster.WaveRunning, 90, 0.99}, {cluster.WaveCancelled, 40, 0}, {cluster.WaveFinished, 40, 1}} {
+	}{
+		{cluster.WaveRunning, 40, 0.5}, {cluster.WaveRunning, 90, 0.99}, {cluster.WaveCancelled, 40, 0},
+		{cluster.WaveFinished, 40, 1},
+	} {
 		progress := wave.Progress{
-			Wave: cluster.Wave{State: test.state}, Remaining: volumemeta.ConversionTotals{LogicalBytes: 120, Minimum: volumemeta.Traffic{NetworkBytes: 80}},
+			Wave:      cluster.Wave{State: test.state},
+			Remaining: volumemeta.ConversionTotals{LogicalBytes: 120, Minimum: volumemeta.Traffic{NetworkBytes: 80}},
 		}
 		progress.Measured.Conversion.NetworkBytes = test.measuredBytes
 		require.InDelta(t, test.expected, newReport(progress, progress.Wave.StartedAt).ProgressFraction, 1e-9, test)

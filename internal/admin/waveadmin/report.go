@@ -40,7 +40,8 @@ type ConversionReport struct {
 	// StartedAt is zero in a plan, and EndedAt until the wave has ended.
 	StartedAt time.Time `json:"started_at,omitzero"`
 	EndedAt   time.Time `json:"ended_at,omitzero"`
-	// Window is the conversion window of a plan or an active wave. ResumesAt is its next opening if the wave is waiting.
+	// Window is the conversion window of a plan or an active wave. ResumesAt is its next opening if the wave is
+	// waiting.
 	Window    timewindow.Window `json:"window,omitzero"`
 	ResumesAt time.Time         `json:"resumes_at,omitzero"`
 	// WindowSeconds, in a plan only, is DurationSeconds plus the time in which Window is closed meanwhile.

@@ -50,7 +50,8 @@ func Fdatasync(descriptor int) error {
 
 // SyncFileRange is unix.SyncFileRange on 64-bit machines, with the flags that write the range and wait for it.
 func SyncFileRange(descriptor int, offset, length int64) error {
-	_, err := runSyscall(unix.SYS_SYNC_FILE_RANGE, uintptr(descriptor), uintptr(offset), uintptr(length), unix.SYNC_FILE_RANGE_WRITE_AND_WAIT, 0)
+	_, err := runSyscall(unix.SYS_SYNC_FILE_RANGE, uintptr(descriptor), uintptr(offset), uintptr(length),
+		unix.SYNC_FILE_RANGE_WRITE_AND_WAIT, 0)
 	return err
 }
 
@@ -58,7 +59,8 @@ func SyncFileRange(descriptor int, offset, length int64) error {
 func Unlinkat(directoryDescriptor int, name string) error {
 	namePointer, err := unix.BytePtrFromString(name)
 	if err == nil {
-		_, err = runSyscall(unix.SYS_UNLINKAT, uintptr(directoryDescriptor), uintptr(unsafe.Pointer(namePointer)), 0, 0, 0)
+		_, err = runSyscall(unix.SYS_UNLINKAT, uintptr(directoryDescriptor), uintptr(unsafe.Pointer(namePointer)), 0, 0,
+			0)
 	}
 	return err
 }
@@ -81,5 +83,6 @@ func transferVectors(number uintptr, descriptor int, vectors [][]byte, offset in
 	}
 	// The kernel takes the offset as two machine words.
 	highOffset := uintptr(uint64(offset) >> (bits.UintSize - 1) >> 1)
-	return runSyscall(number, uintptr(descriptor), uintptr(unsafe.Pointer(unsafe.SliceData(iovecs))), uintptr(len(iovecs)), uintptr(offset), highOffset)
+	return runSyscall(number, uintptr(descriptor), uintptr(unsafe.Pointer(unsafe.SliceData(iovecs))),
+		uintptr(len(iovecs)), uintptr(offset), highOffset)
 }

@@ -40,7 +40,8 @@ func (grant Grant) ReleaseBytes() {
 // TryAcquireBytes grants byteCount bytes only if that needs no wait.
 func (pool *Pool) TryAcquireBytes(byteCount int64) (grant Grant, isGranted bool) {
 	grant = Grant{pool, min(byteCount, pool.capacityBytes)}
-	if isGranted = !pool.HasWaiters() && pool.available.TryAcquire(grant.ByteCount); isGranted {
+	isGranted = !pool.HasWaiters() && pool.available.TryAcquire(grant.ByteCount)
+	if isGranted {
 		pool.grantedBytes.Add(grant.ByteCount)
 	}
 	return grant, isGranted

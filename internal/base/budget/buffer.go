@@ -18,7 +18,8 @@ const (
 	ChunkBytes = 32 << 10
 	// OverdraftCount is the number of buffers that may grow beyond a pool's capacity.
 	OverdraftCount = 4
-	// MaxContendedTransferTime is how long a client may take in all to fill or drain a buffer whose memory others wait for.
+	// MaxContendedTransferTime is how long a client may take in all to fill or drain a buffer whose memory others wait
+	// for.
 	MaxContendedTransferTime = 2 * time.Second
 	revocationCheckInterval  = MaxContendedTransferTime / 8
 	// starvationTime is the wait after which the oldest contender precedes newer ones.
@@ -35,8 +36,9 @@ type BufferPool struct {
 
 	mutex                              sync.Mutex
 	freeChunkCount, freeOverdraftCount int
-	// contenders holds, ordered by Buffer.number, the buffers that have ever waited and have no overdraft. A buffer stays
-	// while it fills a granted chunk, because an overdraft that is freed meanwhile would otherwise go to an older one.
+	// contenders holds, ordered by Buffer.number, the buffers that have ever waited and have no overdraft. A buffer
+	// stays while it fills a granted chunk, because an overdraft that is freed meanwhile would otherwise go to an older
+	// one.
 	contenders []*Buffer
 	// waiterCount is the number of contenders that wait now. It is 0 unless both free counts are 0.
 	waiterCount int
@@ -126,7 +128,9 @@ func (buffer *Buffer) chargeOrEnqueue() <-chan struct{} {
 }
 
 func (buffer *Buffer) findContenderIndexLocked() (index int, isFound bool) {
-	return slices.BinarySearchFunc(buffer.pool.contenders, buffer, func(left, right *Buffer) int { return cmp.Compare(left.number, right.number) })
+	return slices.BinarySearchFunc(buffer.pool.contenders, buffer, func(left, right *Buffer) int {
+		return cmp.Compare(left.number, right.number)
+	})
 }
 
 // endWaitLocked does nothing if the buffer does not wait.
@@ -176,7 +180,8 @@ func (buffer *Buffer) ReleaseChunks() {
 		buffers.starvedHolder = nil
 	}
 	buffers.serveStarvedLocked()
-	for index := len(buffers.contenders) - 1; index >= 0 && buffers.freeChunkCount+buffers.freeOverdraftCount > 0; index-- {
+	for index := len(buffers.contenders) - 1; index >= 0 &&
+		buffers.freeChunkCount+buffers.freeOverdraftCount > 0; index-- {
 		contender := buffers.contenders[index]
 		if contender.takeOverdraftLocked() {
 			buffers.contenders = slices.Delete(buffers.contenders, index, index+1)
@@ -203,7 +208,9 @@ func (buffers *BufferPool) serveStarvedLocked() {
 // interrupt is then called from another goroutine, repeatedly until transfer has returned.
 func (buffer *Buffer) RunTransfer(transfer, interrupt func()) (isRevoked bool) {
 	var heldTime time.Duration
-	stop := clock.StartRepeating(context.WithoutCancel(buffer.ctx), revocationCheckInterval, func(context.Context) bool {
+	stop := clock.StartRepeating(context.WithoutCancel(buffer.ctx), revocationCheckInterval, func(
+		context.Context,
+	) bool {
 		buffer.pool.mutex.Lock()
 		isHolding := buffer.granted == nil && (buffer.chargedChunkCount > 0 || buffer.hasOverdraft)
 		hasWaiters := buffer.pool.waiterCount > 0

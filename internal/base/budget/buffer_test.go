@@ -40,7 +40,8 @@ func TestBuffersStayWithinTheirPoolAndAllFinish(t *testing.T) {
 					}
 					addedCount := int64(len(buffer.GetChunks())-1) - count
 					expected, count = append(expected, data...), count+addedCount
-					assert.LessOrEqual(t, chargedCount.Add(addedCount), int64(poolChunkCount+OverdraftCount*maxChunkCount))
+					assert.LessOrEqual(t, chargedCount.Add(addedCount),
+						int64(poolChunkCount+OverdraftCount*maxChunkCount))
 					time.Sleep(time.Millisecond)
 				}
 				assert.True(t, bytes.Equal(expected, slices.Concat(buffer.GetChunks()...)))
@@ -50,14 +51,16 @@ func TestBuffersStayWithinTheirPoolAndAllFinish(t *testing.T) {
 		writers.Wait()
 		require.GreaterOrEqual(t, finishedCount.Load(), int64(bufferCount*3/4))
 		require.Less(t, finishedCount.Load(), int64(bufferCount), "no wait was cancelled")
-		require.Equal(t, []int{poolChunkCount, OverdraftCount, 0, 0}, []int{buffers.freeChunkCount, buffers.freeOverdraftCount, len(buffers.contenders), buffers.waiterCount})
+		require.Equal(t, []int{poolChunkCount, OverdraftCount, 0, 0},
+			[]int{buffers.freeChunkCount, buffers.freeOverdraftCount, len(buffers.contenders), buffers.waiterCount})
 	})
 }
 
 func TestFreedOverdraftGoesToTheNewestBufferWhileItFillsAChunk(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		buffers := NewBufferPool(ChunkBytes)
-		// startWrite returns a buffer and the number of chunks that it has accepted. It pauses for 1 ms after each chunk.
+		// startWrite returns a buffer and the number of chunks that it has accepted. It pauses for 1 ms after each
+		// chunk.
 		startWrite := func(chunkCount int) (*Buffer, *atomic.Int64) {
 			buffer, writtenChunkCount := buffers.NewBuffer(t.Context()), new(atomic.Int64)
 			go func() {

@@ -6,8 +6,9 @@ import (
 )
 
 const (
-	// Clients count as absent after callGapFactor times the longest recent gap between their calls, within these bounds.
-	// A fixed timeout would either delay the work that follows a busy client, or admit bursts between sparse calls.
+	// Clients count as absent after callGapFactor times the longest recent gap between their calls, within these
+	// bounds. A fixed timeout would either delay the work that follows a busy client, or admit bursts between sparse
+	// calls.
 	callGapFactor    = 8
 	minClientTimeout = 100 * time.Millisecond
 	maxClientTimeout = 2 * time.Second

@@ -72,7 +72,9 @@ func NewControlBudget(coreCount int, meter DelayMeter) *ControlBudget {
 	return &ControlBudget{
 		meter:            meter,
 		computationSlots: semaphore.NewWeighted(int64(max(1, coreCount/2))),
-		raftLimit:        turnLimit{coreCount: cores, delayTarget: raftDelayTarget, burstTurnsPerCore: raftBurstTurnsPerCore},
+		raftLimit: turnLimit{
+			coreCount: cores, delayTarget: raftDelayTarget, burstTurnsPerCore: raftBurstTurnsPerCore,
+		},
 		clientLimit: turnLimit{
 			coreCount: cores, delayTarget: clientDelayTarget, burstTurnsPerCore: clientBurstTurnsPerCore,
 		},
@@ -191,7 +193,8 @@ func WithControlBudget(ctx context.Context, budget *ControlBudget) context.Conte
 	return context.WithValue(ctx, controlBudgetKey{}, budget)
 }
 
-// WaitForScanTurn precedes each page of a scan but the first, so polling is free. It returns at once if ctx has no budget.
+// WaitForScanTurn precedes each page of a scan but the first, so polling is free. It returns at once if ctx has no
+// budget.
 func WaitForScanTurn(ctx context.Context) error {
 	if budget, exists := ctx.Value(controlBudgetKey{}).(*ControlBudget); exists {
 		return budget.WaitForTurn(ctx, ScanWork)

@@ -16,25 +16,27 @@ import (
 
 const (
 	slotsPerCore = 8
-	// reservedSlotsPerCore serve the tenants that hold fewer slots than that, so that those need not wait for the end of
-	// another tenant's long request.
+	// reservedSlotsPerCore serve the tenants that hold fewer slots than that, so that those need not wait for the end
+	// of another tenant's long request.
 	reservedSlotsPerCore = 4
-	// maxSlotDuration keeps long transfers and slow clients from holding the fixed slots. Starvation extends it, because
-	// every request is slow then.
+	// maxSlotDuration keeps long transfers and slow clients from holding the fixed slots. Starvation extends it,
+	// because every request is slow then.
 	maxSlotDuration = 2 * time.Second
 	// The load of a request appears only after its first calls. So each core adds at most extraSlotsPerSecond.
 	extraSlotsPerSecond = 50
 	// maxRunnablePerCore is the number of goroutines waiting for a core from which the CPU counts as saturated.
 	maxRunnablePerCore     = 4
 	saturationPollInterval = 2 * time.Millisecond
-	// MaxWaitingRequests bounds a queue, and thereby the descriptors and the memory of the requests that have not started.
+	// MaxWaitingRequests bounds a queue, and thereby the descriptors and the memory of the requests that have not
+	// started.
 	MaxWaitingRequests = 4096
 )
 
 // ErrQueueFull refuses a request of the tenant with the most waiters, once there are MaxWaitingRequests.
 const ErrQueueFull errkind.Kind = "queue full"
 
-var errQueueFull = ErrQueueFull.Errorf("%d requests are waiting for this gateway: reduce the request rate", MaxWaitingRequests)
+var errQueueFull = ErrQueueFull.Errorf("%d requests are waiting for this gateway: reduce the request rate",
+	MaxWaitingRequests)
 
 // RequestQueue delays the start of requests while the CPU or the backend is saturated. A wait at a later
 // stage would look like slow nodes, and the resulting hedges, checks and retries would sustain the overload.
@@ -109,8 +111,8 @@ func (queue *RequestQueue) TryAdmitRequest(ctx context.Context) (release func())
 	return queue.takeSlotLocked(owner)
 }
 
-// AdmitRequest waits until a request may start. It fails with ErrQueueFull, or with the cause of ctx if that ends first.
-// release frees the request's slot, and may be called repeatedly.
+// AdmitRequest waits until a request may start. It fails with ErrQueueFull, or with the cause of ctx if that ends
+// first. release frees the request's slot, and may be called repeatedly.
 func (queue *RequestQueue) AdmitRequest(ctx context.Context) (release func(), err error) {
 	waiter := queue.addWaiter(getTenant(ctx))
 	select {
@@ -124,7 +126,8 @@ func (queue *RequestQueue) AdmitRequest(ctx context.Context) (release func(), er
 	if queue.cancelWaiter(waiter) {
 		return nil, context.Cause(ctx)
 	}
-	if release = <-waiter.release; release != nil {
+	release = <-waiter.release
+	if release != nil {
 		release()
 	}
 	return nil, context.Cause(ctx)
@@ -203,7 +206,8 @@ func (queue *RequestQueue) admitWaitersLocked() {
 	}
 }
 
-// IsSaturated reports whether the CPU or the backend is saturated, so that requests start only in fixed and reserved slots.
+// IsSaturated reports whether the CPU or the backend is saturated, so that requests start only in fixed and reserved
+// slots.
 func (queue *RequestQueue) IsSaturated() bool {
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()

@@ -37,7 +37,8 @@ func TestSaturatedProcessStartsRequestsInOrderAsSlotsEndOrExpire(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			queue := newRequestQueue(1, func() bool { return true })
 			for index, wait := range runRequests(t, queue, 5*slotsPerCore, duration) {
-				require.Equal(t, time.Duration(index/slotsPerCore)*min(duration, maxSlotDuration), wait, "request %d", index)
+				require.Equal(t, time.Duration(index/slotsPerCore)*min(duration, maxSlotDuration), wait, "request %d",
+					index)
 			}
 			queue.mutex.Lock()
 			defer queue.mutex.Unlock()
@@ -49,7 +50,8 @@ func TestSaturatedProcessStartsRequestsInOrderAsSlotsEndOrExpire(t *testing.T) {
 func TestUnsaturatedProcessAddsSlotsAtALimitedRate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const immediateCount = 2 * slotsPerCore
-		waits := runRequests(t, newRequestQueue(1, func() bool { return false }), immediateCount+extraSlotsPerSecond, time.Hour)
+		waits := runRequests(t, newRequestQueue(1, func() bool { return false }), immediateCount+extraSlotsPerSecond,
+			time.Hour)
 		require.Zero(t, waits[immediateCount-1])
 		require.InDelta(t, time.Second, waits[len(waits)-1], float64(saturationPollInterval))
 	})
@@ -70,7 +72,9 @@ func TestExtraSlotsAreReusedUntilSaturation(t *testing.T) {
 }
 
 func TestLatePollHoldsBackExtraSlotsForALimitedTime(t *testing.T) {
-	for lateness, expectedWait := range map[time.Duration]time.Duration{10 * time.Millisecond: 0, 100 * time.Millisecond: 400 * time.Millisecond, time.Minute: time.Second} {
+	for lateness, expectedWait := range map[time.Duration]time.Duration{
+		10 * time.Millisecond: 0, 100 * time.Millisecond: 400 * time.Millisecond, time.Minute: time.Second,
+	} {
 		synctest.Test(t, func(t *testing.T) {
 			queue := newRequestQueue(1, func() bool { return false })
 			queue.pollExtraSlots(lateness)

@@ -17,7 +17,10 @@ import (
 const sizeClassPoolBytes = 1 << 20
 
 // startHolders makes holderCount goroutines each acquire byteCount bytes and hold them for duration.
-func startHolders(t *testing.T, holders *sync.WaitGroup, pool *SizeClassPool, holderCount int, byteCount int64, duration time.Duration) {
+func startHolders(
+	t *testing.T, holders *sync.WaitGroup, pool *SizeClassPool, holderCount int, byteCount int64,
+	duration time.Duration,
+) {
 	for range holderCount {
 		holders.Go(func() {
 			if grant, err := pool.AcquireBytes(t.Context(), byteCount); assert.NoError(t, err) {
@@ -69,9 +72,11 @@ func TestSizeClassPoolNeitherExceedsNorLosesItsCapacity(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var holders sync.WaitGroup
 		var heldBytes atomic.Int64
-		pool, random, errExpired := NewSizeClassPool(sizeClassPoolBytes), rand.New(rand.NewPCG(1, 1)), errors.New("expired")
+		pool, random, errExpired := NewSizeClassPool(sizeClassPoolBytes), rand.New(
+			rand.NewPCG(1, 1)), errors.New("expired")
 		for range 2000 {
-			byteCount, timeout := int64(sizeClassPoolBytes/2)>>random.IntN(12), time.Duration(random.IntN(100))*time.Second
+			byteCount, timeout := int64(sizeClassPoolBytes/2)>>random.IntN(12), time.Duration(
+				random.IntN(100))*time.Second
 			holders.Go(func() {
 				ctx, cancel := context.WithTimeoutCause(t.Context(), timeout, errExpired)
 				defer cancel()

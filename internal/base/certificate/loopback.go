@@ -35,7 +35,8 @@ func GenerateForLoopback(domains ...string) (authorityPEM, serverPEM []byte, err
 		server.DNSNames = append(server.DNSNames, domain, "*."+domain)
 	}
 
-	authorityDER, authorityErr := x509.CreateCertificate(rand.Reader, authority, authority, authorityKey.Public(), authorityKey)
+	authorityDER, authorityErr := x509.CreateCertificate(rand.Reader, authority, authority, authorityKey.Public(),
+		authorityKey)
 	serverDER, serverErr := x509.CreateCertificate(rand.Reader, server, authority, serverKey.Public(), authorityKey)
 	keyDER, keyErr := x509.MarshalPKCS8PrivateKey(serverKey)
 	serverPEM = append(encodePEM("CERTIFICATE", serverDER), encodePEM("PRIVATE KEY", keyDER)...)

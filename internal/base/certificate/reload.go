@@ -43,20 +43,23 @@ func (reloader *Reloader) NewTLSConfig() *tls.Config {
 }
 
 // PollFiles reloads the files until ctx ends. While they are unusable, as between the replacement of one and of the
-// other, the previous certificate stays in use. It also logs a warning once that certificate is outside its validity period.
+// other, the previous certificate stays in use. It also logs a warning once that certificate is outside its validity
+// period.
 func (reloader *Reloader) PollFiles(ctx context.Context) {
 	clock.RunPeriodically(ctx, "load a valid certificate", reloadInterval, func(context.Context) error {
 		return errors.Join(reloader.loadFiles(), reloader.CheckValidity())
 	})
 }
 
-// CheckValidity returns an error if a certificate of the chain in use has expired or is not valid yet, by this machine's clock.
+// CheckValidity returns an error if a certificate of the chain in use has expired or is not valid yet, by this
+// machine's clock.
 func (reloader *Reloader) CheckValidity() error {
 	_, err := reloader.countValidCertificates(reloader.current.Load())
 	return err
 }
 
-// countValidCertificates returns the index of the first invalid certificate of chain and its error, or else math.MaxInt.
+// countValidCertificates returns the index of the first invalid certificate of chain and its error, or else
+// math.MaxInt.
 func (reloader *Reloader) countValidCertificates(chain *tls.Certificate) (int, error) {
 	for index, encoded := range chain.Certificate {
 		name := "certificate " + reloader.certificatePath
@@ -90,7 +93,8 @@ func (reloader *Reloader) readKeyPair() (tls.Certificate, error) {
 	}
 	// Text between blocks is valid PEM. A zero byte is no text, and marks an unwritten part of the file.
 	markerCount := max(bytes.Count(chainPEM, []byte("-----BEGIN ")), bytes.Count(chainPEM, []byte("-----END ")))
-	if blockCount < markerCount || bytes.HasPrefix(bytes.TrimSpace(remainder), []byte("-")) || slices.Contains(chainPEM, 0) {
+	if blockCount < markerCount || bytes.HasPrefix(bytes.TrimSpace(remainder), []byte("-")) ||
+		slices.Contains(chainPEM, 0) {
 		return tls.Certificate{}, errors.New("a PEM block of the chain is truncated or damaged")
 	}
 	return tls.X509KeyPair(chainPEM, keyPEM)
@@ -101,14 +105,16 @@ func (reloader *Reloader) loadFiles() error {
 	if err != nil {
 		return fmt.Errorf("load certificate %s with key %s: %w", reloader.certificatePath, reloader.keyPath, err)
 	}
-	// Clients may not need the end of a chain, so an invalid certificate there must not block the renewal of an equal chain.
+	// Clients may not need the end of a chain, so an invalid certificate there must not block the renewal of an equal
+	// chain.
 	if current := reloader.current.Load(); current != nil {
 		currentValidCount, _ := reloader.countValidCertificates(current)
 		if loadedValidCount, err := reloader.countValidCertificates(&loaded); loadedValidCount < currentValidCount {
 			return err
 		}
 	}
-	if previous := reloader.current.Swap(&loaded); previous == nil || !slices.EqualFunc(previous.Certificate, loaded.Certificate, bytes.Equal) {
+	if previous := reloader.current.Swap(&loaded); previous == nil ||
+		!slices.EqualFunc(previous.Certificate, loaded.Certificate, bytes.Equal) {
 		slog.Info("loaded the certificate", "path", reloader.certificatePath, "expires_at", loaded.Leaf.NotAfter)
 	}
 	return nil

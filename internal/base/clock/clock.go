@@ -67,7 +67,9 @@ func (repeated *repetition) stopTasks() {
 }
 
 // RunPeriodically runs task, with interval between runs, until ctx ends. It logs each distinct failure once.
-func RunPeriodically(ctx context.Context, description string, interval time.Duration, task func(context.Context) error) {
+func RunPeriodically(
+	ctx context.Context, description string, interval time.Duration, task func(context.Context) error,
+) {
 	lastFailure := ""
 	for ctx.Err() == nil {
 		if err := task(ctx); err == nil {

@@ -11,8 +11,10 @@ import (
 func TestWrongClockOfAMachineWithMostVotersDecidesNothing(t *testing.T) {
 	readings := make([]Reading, 8)
 	for index := range readings {
-		if readings[index] = ReadWallClock(); index < 5 {
-			readings[index].WallTime, readings[index].Machine = readings[index].WallTime.Add(time.Hour), GetMachineID()+1
+		readings[index] = ReadWallClock()
+		if index < 5 {
+			readings[index].WallTime, readings[index].Machine = readings[index].WallTime.Add(time.Hour),
+				GetMachineID()+1
 		}
 	}
 	shared := NewShared()

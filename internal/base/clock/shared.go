@@ -11,7 +11,8 @@ import (
 // MaxSkew is the greatest difference at which two wall clocks agree.
 const MaxSkew = 5 * time.Second
 
-// MaxLag is how far a time may be behind another machine's before it counts as that of a machine that has been suspended.
+// MaxLag is how far a time may be behind another machine's before it counts as that of a machine that has been
+// suspended.
 const MaxLag = 100 * time.Millisecond
 
 // Reading is the wall time of some machine, which that machine has read between SentAt and ReceivedAt. Those two are
@@ -45,9 +46,9 @@ func (reading Reading) getOffset(reference Reading) time.Duration {
 	return 0
 }
 
-// Shared is a process's copy of the cluster time, which is the source of every time that is stored, returned to a client,
-// or compared with such a time. It advances with the monotonic clock, so a step of the local wall clock does not move it.
-// It is safe for concurrent use.
+// Shared is a process's copy of the cluster time, which is the source of every time that is stored, returned to a
+// client, or compared with such a time. It advances with the monotonic clock, so a step of the local wall clock does
+// not move it. It is safe for concurrent use.
 type Shared struct {
 	// isSet is closed by the first correction. Until then the clock has no time.
 	isSet            chan struct{}
@@ -56,7 +57,8 @@ type Shared struct {
 	mutex sync.Mutex
 	// anchor is the cluster time at the latest correction. It is zero until isSet is closed.
 	anchor Reading
-	// lastTime is the latest result of GetTime. Each result exceeds it, unless a correction goes back by more than MaxSkew.
+	// lastTime is the latest result of GetTime. Each result exceeds it, unless a correction goes back by more than
+	// MaxSkew.
 	lastTime time.Time
 	// disputedAt is the monotonic time since which every reading has been more than MaxLag behind, or zero.
 	disputedAt time.Time
@@ -112,7 +114,8 @@ func (shared *Shared) GetSkew(reading Reading) time.Duration {
 
 // ApplyReading corrects the clock by the least amount that makes it agree with a reading of another Shared clock.
 // That clock is behind if its machine has just resumed from a suspension. So readings that would move the time back by
-// more than MaxLag count only after they have persisted for MaxSkew, which is longer than that machine takes to correct its time.
+// more than MaxLag count only after they have persisted for MaxSkew, which is longer than that machine takes to correct
+// its time.
 func (shared *Shared) ApplyReading(reading Reading) {
 	shared.mutex.Lock()
 	defer shared.mutex.Unlock()

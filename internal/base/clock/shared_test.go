@@ -31,7 +31,8 @@ func TestOneWrongClockNeverDecides(t *testing.T) {
 			for index := range offsets {
 				offsets[index] = year + time.Duration(random.Int64N(int64(time.Second)))
 			}
-			offsets[random.IntN(len(offsets))] += (10 * time.Second << random.IntN(26)) * time.Duration(1-2*random.IntN(2))
+			offsets[random.IntN(len(offsets))] += (10 * time.Second << random.IntN(26)) * time.Duration(
+				1-2*random.IntN(2))
 			shared, answerCount := NewShared(), 3+random.IntN(len(offsets)-2)
 			for count := 1; !shared.HasTime(); count++ {
 				require.LessOrEqual(t, count, answerCount, offsets)
@@ -44,7 +45,8 @@ func TestOneWrongClockNeverDecides(t *testing.T) {
 
 func TestMinorityThatAnswersFirstDecidesNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		shared, readings := NewShared(), newReadings(slices.Concat(slices.Repeat([]time.Duration{year}, 3), make([]time.Duration, 5))...)
+		shared, readings := NewShared(), newReadings(
+			slices.Concat(slices.Repeat([]time.Duration{year}, 3), make([]time.Duration, 5))...)
 		for count := range len(readings) {
 			require.False(t, shared.ApplyMedian(readings[:count], len(readings), false), count)
 		}

@@ -16,7 +16,8 @@ const (
 )
 
 // ReadStealTime returns how long a hypervisor has kept the mean processor of this machine from running since its boot.
-// It returns 0 if the kernel does not report that. Package procfs needs eight times as long, because it parses every line.
+// It returns 0 if the kernel does not report that. Package procfs needs eight times as long, because it parses every
+// line.
 func ReadStealTime() time.Duration {
 	stat, _ := os.ReadFile("/proc/stat")
 	return parseStealTime(stat)

@@ -11,7 +11,9 @@ import (
 
 func TestRunningTimeoutIsExactWithoutStarvation(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		for _, timeout := range []time.Duration{10 * time.Millisecond, 150 * time.Millisecond, 500 * time.Millisecond, 10 * time.Second} {
+		for _, timeout := range []time.Duration{
+			10 * time.Millisecond, 150 * time.Millisecond, 500 * time.Millisecond, 10 * time.Second,
+		} {
 			startedAt := time.Now()
 			ctx, cancel := WithRunningTimeout(t.Context(), timeout)
 			<-ctx.Done()
@@ -24,7 +26,8 @@ func TestRunningTimeoutIsExactWithoutStarvation(t *testing.T) {
 
 func TestStarvationIsDiscounted(t *testing.T) {
 	for lateness, expected := range map[time.Duration]time.Duration{
-		time.Millisecond: TickInterval, 30 * time.Millisecond: 40 * time.Millisecond, time.Hour: TickInterval / maxTimeoutStretch,
+		time.Millisecond: TickInterval, 30 * time.Millisecond: 40 * time.Millisecond,
+		time.Hour: TickInterval / maxTimeoutStretch,
 	} {
 		require.Equal(t, expected, DiscountStarvation(TickInterval, lateness), lateness)
 	}

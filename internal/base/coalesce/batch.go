@@ -55,13 +55,15 @@ func (b *Batcher[Request, Response]) leaveBatch(joined *batch[Request, Response]
 		return
 	}
 	// An open batch stays usable for later requests.
-	if joined.requests = nil; b.open != joined {
+	joined.requests = nil
+	if b.open != joined {
 		joined.cancel()
 	}
 }
 
 func (b *Batcher[Request, Response]) runBatch(
-	ctx context.Context, next *batch[Request, Response], previousDone <-chan struct{}, run func(context.Context, []Request) (Response, error),
+	ctx context.Context, next *batch[Request, Response], previousDone <-chan struct{},
+	run func(context.Context, []Request) (Response, error),
 ) {
 	defer close(next.done)
 	defer next.cancel()

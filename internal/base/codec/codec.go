@@ -27,7 +27,8 @@ func requireMode[Mode any](mode Mode, err error) Mode {
 	return mode
 }
 
-// Encode is TryEncode for a value that this program has computed or decoded. It panics on an error, which is then a programming error.
+// Encode is TryEncode for a value that this program has computed or decoded. It panics on an error, which is then a
+// programming error.
 func Encode(value any) []byte {
 	data, err := TryEncode(value)
 	if err != nil {
@@ -36,8 +37,8 @@ func Encode(value any) []byte {
 	return data
 }
 
-// TryEncode serializes value, which may hold input from outside the cluster. It fails if the type has no CBOR form, or if
-// CanEncodeTime is false for one of its times.
+// TryEncode serializes value, which may hold input from outside the cluster. It fails if the type has no CBOR form, or
+// if CanEncodeTime is false for one of its times.
 func TryEncode(value any) ([]byte, error) {
 	data, err := encodingMode.Marshal(value)
 	if err != nil {
@@ -46,7 +47,8 @@ func TryEncode(value any) ([]byte, error) {
 	return data, nil
 }
 
-// CanEncodeTime reports whether instant fits RFC 3339: a year of 0 to 9999 and an offset below 24 hours. time.Parse accepts more.
+// CanEncodeTime reports whether instant fits RFC 3339: a year of 0 to 9999 and an offset below 24 hours. time.Parse
+// accepts more.
 func CanEncodeTime(instant time.Time) bool {
 	_, err := TryEncode(instant)
 	return err == nil

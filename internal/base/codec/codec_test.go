@@ -18,7 +18,9 @@ type record struct {
 
 // The default settings of the CBOR library would not preserve Text, Time and Numbers.
 func TestRoundTripIsExactAndDoesNotAliasInput(t *testing.T) {
-	expected := record{Text: "\xff", Data: []byte{1}, Time: time.Unix(1_800_000_000, 123_456_789).UTC(), Numbers: make([]int, 200_000)}
+	expected := record{
+		Text: "\xff", Data: []byte{1}, Time: time.Unix(1_800_000_000, 123_456_789).UTC(), Numbers: make([]int, 200_000),
+	}
 	encoded := codec.Encode(expected)
 	decoded, err := codec.Decode[record](encoded)
 	require.NoError(t, err)

@@ -11,7 +11,8 @@ import (
 )
 
 func TestOutermostKindSurvivesEncoding(t *testing.T) {
-	err := fmt.Errorf("read: %w", errkind.Unavailable.Errorf("100%% of %w", errkind.Corrupt.Errorf("shards: %w", io.EOF)))
+	err := fmt.Errorf("read: %w",
+		errkind.Unavailable.Errorf("100%% of %w", errkind.Corrupt.Errorf("shards: %w", io.EOF)))
 	require.Equal(t, errkind.Unavailable, errkind.GetKind(err))
 	require.ErrorIs(t, err, errkind.Corrupt)
 	require.ErrorIs(t, err, io.EOF)

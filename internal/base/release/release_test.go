@@ -15,7 +15,9 @@ func TestCheckLevels(t *testing.T) {
 		{Active: 5, Required: 5}: "",
 		{Active: 5, Required: 6}: "",
 		{Active: 6, Required: 6}: "",
-		{Active: 6, Required: 7}: "release v1 supports only format levels 5 to 6, and the cluster has been finalized at level 7",
+		{
+			Active: 6, Required: 7,
+		}: "release v1 supports only format levels 5 to 6, and the cluster has been finalized at level 7",
 		{Active: 4, Required: 4}: "the cluster is at level 4: first upgrade",
 		{Active: 4, Required: 5}: "the cluster is at level 4: first upgrade",
 	} {

@@ -45,7 +45,8 @@ type envelope struct {
 }
 
 func (format Format[State]) computeChecksum(encodedState []byte) uint32 {
-	return crc32.Checksum(fmt.Appendf(nil, "%s\n%d\n%s", format.FileName, format.Version, encodedState), castagnoliTable)
+	return crc32.Checksum(fmt.Appendf(nil, "%s\n%d\n%s", format.FileName, format.Version, encodedState),
+		castagnoliTable)
 }
 
 // Encode returns the content of the file for state.

@@ -41,7 +41,8 @@ func ListSocketInodes(pid int) []uint32 {
 	return inodes
 }
 
-// ReadCounters returns the counters of the established IPv4 sockets of this network namespace by inode, from sock_diag(7).
+// ReadCounters returns the counters of the established IPv4 sockets of this network namespace by inode, from
+// sock_diag(7).
 func ReadCounters() (map[uint32]Counters, error) {
 	descriptor, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_CLOEXEC, unix.NETLINK_SOCK_DIAG)
 	if err != nil {
@@ -69,14 +70,16 @@ func ReadCounters() (map[uint32]Counters, error) {
 			if message.Header.Type != unix.SOCK_DIAG_BY_FAMILY {
 				return nil, fmt.Errorf("sock_diag returned message type %d: %x", message.Header.Type, message.Data)
 			}
-			countersByInode[binary.NativeEndian.Uint32(message.Data[diagnosticInodeOffset:])] = parseCounters(message.Data[diagnosticMessageSize:])
+			countersByInode[binary.NativeEndian.Uint32(message.Data[diagnosticInodeOffset:])] = parseCounters(
+				message.Data[diagnosticMessageSize:])
 		}
 	}
 }
 
 func encodeRequest() []byte {
 	request, _ := binary.Append(nil, binary.NativeEndian, unix.NlMsghdr{ // The type has a fixed size.
-		Len: unix.NLMSG_HDRLEN + diagnosticRequestSize, Type: unix.SOCK_DIAG_BY_FAMILY, Flags: unix.NLM_F_REQUEST | unix.NLM_F_DUMP,
+		Len: unix.NLMSG_HDRLEN + diagnosticRequestSize, Type: unix.SOCK_DIAG_BY_FAMILY,
+		Flags: unix.NLM_F_REQUEST | unix.NLM_F_DUMP,
 	})
 	request = append(request, unix.AF_INET, unix.IPPROTO_TCP, 1<<(diagnosticTCPInfoType-1), 0)
 	request = binary.NativeEndian.AppendUint32(request, 1<<unix.BPF_TCP_ESTABLISHED)

@@ -23,7 +23,8 @@ const (
 
 var (
 	// The separator is a hyphen, any dash, a minus sign or "to".
-	windowPattern = regexp.MustCompile(`(?i)^` + clockPattern + `\s*(?:[\p{Pd}\x{2212}]|to)\s*` + clockPattern + `\s*(\D.*)?$`)
+	windowPattern = regexp.MustCompile(
+		`(?i)^` + clockPattern + `\s*(?:[\p{Pd}\x{2212}]|to)\s*` + clockPattern + `\s*(\D.*)?$`)
 	offsetPattern = regexp.MustCompile(`(?i)^(?:UTC|GMT)?\s*([+-])(\d{1,2})(?::?([0-5]\d))?$`)
 	wordPattern   = regexp.MustCompile(`[a-z]+`)
 )
@@ -97,7 +98,8 @@ func parseZone(text string) (string, error) {
 			return location.String(), nil
 		}
 	}
-	return "", fmt.Errorf("unknown time zone %q: expected a name such as America/New_York, or an offset such as +02:00", text)
+	return "", fmt.Errorf("unknown time zone %q: expected a name such as America/New_York, or an offset such as +02:00",
+		text)
 }
 
 // loadLocation gives an offset its canonical name. "UTC+2" is ahead of UTC, unlike in POSIX.

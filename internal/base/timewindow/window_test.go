@@ -17,13 +17,15 @@ func TestParseWindow(t *testing.T) {
 			"22:00\u201306:00", "22:00\u00a0\u2014\u00a006:00", "22:00 to 06:00 utc", "10pm-6am", "10 P.M. to 6 a.m.",
 			"22:00:00-06:00:00", "22:00-06:00Z", "22:00-06:00 GMT",
 		},
-		"22:00-00:00 UTC":              {"22:00-24:00", "10pm-12am"},
-		"00:00-12:30 UTC":              {"24:00-12:30", "12am-12:30pm"},
-		"22:00-06:00 Europe/Berlin":    {"22:00-06:00 Europe/Berlin", "22-6 EUROPE/BERLIN", "22-6 (europe/berlin)"},
-		"22:00-06:00 America/New_York": {"22:00-06:00 America/New_York", "22-6 america/new york", "10pm-6am America/New_York"},
-		"22:00-06:00 CET":              {"22:00-06:00 cet"},
-		"22:00-06:00 +02:00":           {"22:00-06:00 +02:00", "22:00-06:00+0200", "22-6 UTC+2", "22-6 gmt +2"},
-		"22:00-06:00 -03:30":           {"22:00-06:00 -03:30", "22:00-06:00-03:30"},
+		"22:00-00:00 UTC":           {"22:00-24:00", "10pm-12am"},
+		"00:00-12:30 UTC":           {"24:00-12:30", "12am-12:30pm"},
+		"22:00-06:00 Europe/Berlin": {"22:00-06:00 Europe/Berlin", "22-6 EUROPE/BERLIN", "22-6 (europe/berlin)"},
+		"22:00-06:00 America/New_York": {
+			"22:00-06:00 America/New_York", "22-6 america/new york", "10pm-6am America/New_York",
+		},
+		"22:00-06:00 CET":    {"22:00-06:00 cet"},
+		"22:00-06:00 +02:00": {"22:00-06:00 +02:00", "22:00-06:00+0200", "22-6 UTC+2", "22-6 gmt +2"},
+		"22:00-06:00 -03:30": {"22:00-06:00 -03:30", "22:00-06:00-03:30"},
 	} {
 		for _, text := range texts {
 			window, err := ParseWindow(text)
@@ -97,7 +99,8 @@ func TestElapsedTimeIncludesClosedHours(t *testing.T) {
 		{"22:00-06:00 Europe/Berlin", "2027-03-27T21:00:00Z", 8, 24},
 	} {
 		window, now := parseTestCase(t, test.window, test.now)
-		require.InDelta(t, test.elapsedHours, window.GetElapsedSeconds(now, 3600*test.openHours)/3600, 1e-9, "%+v", test)
+		require.InDelta(t, test.elapsedHours, window.GetElapsedSeconds(now, 3600*test.openHours)/3600, 1e-9, "%+v",
+			test)
 	}
 }
 

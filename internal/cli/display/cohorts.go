@@ -31,7 +31,8 @@ func formatInterval(estimate durability.Estimate) string {
 	if estimate.DiskDays < 1 {
 		return "unknown"
 	}
-	return fmt.Sprintf("%s (%s to %s)", formatRate(estimate.Rate), formatRate(estimate.Lower), formatRate(estimate.Upper))
+	return fmt.Sprintf("%s (%s to %s)", formatRate(estimate.Rate), formatRate(estimate.Lower),
+		formatRate(estimate.Upper))
 }
 
 func formatSeconds(seconds float64) string {
@@ -54,8 +55,10 @@ func PrintCohorts(output io.Writer, report waveadmin.AdviceReport) {
 		if cohort.DrainingNodeCount > 0 {
 			nodes += fmt.Sprintf(", %d draining", cohort.DrainingNodeCount)
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", cohort.Name, nodes, english.Plural(int(cohort.AgeDays), "day", ""),
-			policy, formatCohortBytes(cohort), FormatBytes(cohort.StoredBytes), formatInterval(cohort.GetEstimate()), advice)
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", cohort.Name, nodes, english.Plural(int(cohort.AgeDays),
+			"day", ""),
+			policy, formatCohortBytes(cohort), FormatBytes(cohort.StoredBytes), formatInterval(
+				cohort.GetEstimate()), advice)
 	}
 	table.Flush()
 }
@@ -104,8 +107,10 @@ func printEvidence(output io.Writer, cohort waveadmin.Cohort) {
 	fmt.Fprintf(table, "  reason\t%s\n", cohort.Advice.Reason)
 	fmt.Fprintf(table, "  failure rate\t%s, %s\n", formatInterval(estimate), trend)
 	fmt.Fprintf(table, "  data\t%s: %s in %.0f disk-days, over %s until %s ago\n",
-		source, english.Plural(estimate.FailureCount, "failure", ""), estimate.DiskDays, english.Plural(estimate.DayCount, "day", ""), english.Plural(estimate.AgeDays, "day", ""))
-	fmt.Fprintf(table, "  repair time\t%s, %s; the model uses at least --min-repair-time\n", formatSeconds(cohort.RepairSeconds), repairSource)
+		source, english.Plural(estimate.FailureCount, "failure", ""), estimate.DiskDays, english.Plural(
+			estimate.DayCount, "day", ""), english.Plural(estimate.AgeDays, "day", ""))
+	fmt.Fprintf(table, "  repair time\t%s, %s; the model uses at least --min-repair-time\n",
+		formatSeconds(cohort.RepairSeconds), repairSource)
 	fmt.Fprintf(table, "  target\t%g nines per volume and year", cohort.TargetNines)
 	if cohort.MaxRackLossRisk > 0 {
 		fmt.Fprintf(table, ", and a risk of at most %g%% after the loss of a rack", 100*cohort.MaxRackLossRisk)
@@ -116,7 +121,8 @@ func printEvidence(output io.Writer, cohort waveadmin.Cohort) {
 
 func printOptions(output io.Writer, cohort waveadmin.Cohort) {
 	table := newTable(output)
-	fmt.Fprintln(table, "  PROFILE\tSPACE\tCOST\tTOLERATED RATE\tNINES\tREPAIR\tREPAIRS A YEAR\tAFTER A RACK LOSS\tRISK\tWAVE\tNOTE")
+	fmt.Fprintln(table,
+		"  PROFILE\tSPACE\tCOST\tTOLERATED RATE\tNINES\tREPAIR\tREPAIRS A YEAR\tAFTER A RACK LOSS\tRISK\tWAVE\tNOTE")
 	for _, option := range cohort.Advice.Options {
 		nines, repairBytes, risk, note := "-", "-", "-", option.Exclusion
 		if cohort.GetEstimate().DiskDays >= 1 {
@@ -169,7 +175,8 @@ func PrintImport(output io.Writer, collector *drivestats.Collector, request advi
 		for _, model := range slices.Sorted(maps.Keys(request.Cohorts[cohort])) {
 			history := request.Cohorts[cohort][model]
 			total := history.SumSamples()
-			fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%.0f\t%d\n", cohort, model, len(history), history.GetLastDay(), total.DiskDays, total.FailureCount)
+			fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%.0f\t%d\n", cohort, model, len(history), history.GetLastDay(),
+				total.DiskDays, total.FailureCount)
 		}
 	}
 	table.Flush()

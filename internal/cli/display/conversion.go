@@ -57,11 +57,13 @@ func FormatConversionSummary(report *waveadmin.ConversionReport) string {
 	duration := formatSeconds(report.DurationSeconds)
 	switch report.State {
 	case waveadmin.ConversionPlanned:
-		return fmt.Sprintf("%s, %s in %s", heading, FormatBytes(report.LogicalBytes), english.Plural(report.RemainingVolumeCount, "volume", ""))
+		return fmt.Sprintf("%s, %s in %s", heading, FormatBytes(report.LogicalBytes),
+			english.Plural(report.RemainingVolumeCount, "volume", ""))
 	case waveadmin.ConversionFinished:
 		if report.RemainingVolumeCount > 0 {
 			return fmt.Sprintf("%s, %s in %s; the policy converts %s written to too few nodes near its end",
-				heading, FormatBytes(report.ConvertedBytes), duration, english.Plural(report.RemainingVolumeCount, "more volume", ""))
+				heading, FormatBytes(report.ConvertedBytes), duration, english.Plural(report.RemainingVolumeCount,
+					"more volume", ""))
 		}
 		return fmt.Sprintf("%s, %s in %s", heading, FormatBytes(report.LogicalBytes), duration)
 	default:
@@ -85,7 +87,8 @@ func PrintConversionHistory(output io.Writer, history waveadmin.ConversionHistor
 	}
 	table := newTable(output)
 	defer table.Flush()
-	fmt.Fprintln(table, "WAVE\tSTARTED\tDURATION\tSTATE\tTARGETS\tCONVERTED\tSTORED CHANGE\tDISK READ\tDISK WRITE\tNETWORK")
+	fmt.Fprintln(table,
+		"WAVE\tSTARTED\tDURATION\tSTATE\tTARGETS\tCONVERTED\tSTORED CHANGE\tDISK READ\tDISK WRITE\tNETWORK")
 	for _, wave := range history.Waves {
 		storedChange := "-"
 		if wave.State == waveadmin.ConversionFinished {
@@ -93,7 +96,8 @@ func PrintConversionHistory(output io.Writer, history waveadmin.ConversionHistor
 		}
 		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n",
 			wave.WaveID, wave.StartedAt.Format(timeLayout), formatSeconds(wave.DurationSeconds), wave.State,
-			formatTargets(wave), FormatBytes(wave.ConvertedBytes), storedChange, FormatBytes(wave.Measured.DiskReadBytes),
+			formatTargets(wave), FormatBytes(wave.ConvertedBytes), storedChange,
+			FormatBytes(wave.Measured.DiskReadBytes),
 			FormatBytes(wave.Measured.DiskWriteBytes), FormatBytes(wave.Measured.NetworkBytes))
 	}
 }
@@ -112,7 +116,8 @@ func formatConversionState(report *waveadmin.ConversionReport) string {
 
 func formatProgress(report *waveadmin.ConversionReport) string {
 	return fmt.Sprintf("%.0f%% of %s done, %s remaining",
-		100*report.ProgressFraction, FormatBytes(report.LogicalBytes), english.Plural(report.RemainingVolumeCount, "volume", ""))
+		100*report.ProgressFraction, FormatBytes(report.LogicalBytes), english.Plural(report.RemainingVolumeCount,
+			"volume", ""))
 }
 
 // PrintConversion prints the summary, the cost table and the blocked volumes of a wave.
@@ -132,14 +137,16 @@ func PrintConversion(output io.Writer, report *waveadmin.ConversionReport) {
 		{"scrub", report.Scrub, report.Scrub != volumemeta.Traffic{}},
 	} {
 		if row.isVisible {
-			fmt.Fprintf(table, "  %s\t%s\t%s\t%s\t%s\n", row.name, FormatBytes(row.traffic.DiskReadBytes), FormatBytes(row.traffic.DiskWriteBytes),
+			fmt.Fprintf(table, "  %s\t%s\t%s\t%s\t%s\n", row.name, FormatBytes(row.traffic.DiskReadBytes), FormatBytes(
+				row.traffic.DiskWriteBytes),
 				FormatBytes(row.traffic.NetworkBytes), formatChunkCounts(row.traffic, report.LogicalBytes))
 		}
 	}
 	table.Flush()
 	fmt.Fprintf(output, "  change in stored bytes: %s\n", FormatBytes(report.StoredBytesChange))
 	if report.ForcedMoveBytes > 0 {
-		fmt.Fprintf(output, "  besides the minimum, %s must move to other nodes or racks\n", FormatBytes(report.ForcedMoveBytes))
+		fmt.Fprintf(output, "  besides the minimum, %s must move to other nodes or racks\n",
+			FormatBytes(report.ForcedMoveBytes))
 	}
 	if report.State == waveadmin.ConversionPlanned {
 		fmt.Fprintf(output, "  %s\n", describePlannedDuration(report))
@@ -148,8 +155,10 @@ func PrintConversion(output io.Writer, report *waveadmin.ConversionReport) {
 		fmt.Fprintf(output, "  with the window %s: %s from now\n", report.Window, formatSeconds(report.WindowSeconds))
 	}
 	for _, cost := range report.RowCosts {
-		fmt.Fprintf(output, "  a full row from %s to %s reads %d chunks and writes %d; the published bound, which writes all new parity, is %d and %d\n",
-			cost.From, cost.To, cost.Planned.DiskRead, cost.Planned.DiskWrite, cost.Bound.DiskRead, cost.Bound.DiskWrite)
+		fmt.Fprintf(output, "  a full row from %s to %s reads %d chunks and writes %d; the published bound, which "+
+			"writes all new parity, is %d and %d\n",
+			cost.From, cost.To, cost.Planned.DiskRead, cost.Planned.DiskWrite, cost.Bound.DiskRead,
+			cost.Bound.DiskWrite)
 	}
 	printShortfalls(output, report.SpaceShortfalls)
 	for _, blocked := range report.Blocked {
@@ -180,8 +189,10 @@ func printShortfalls(output io.Writer, shortfalls []reporting.SpaceShortfall) {
 	}
 	fmt.Fprintf(output, "  %s\n", FormatShortfallSummary(shortfalls))
 	for _, shortfall := range shortfalls[:min(len(shortfalls), maxPrintedShortfalls)] {
-		fmt.Fprintf(output, "    %s: %s needed, %s available, %s kept for clients; add or free %s\n", formatShortfallNode(shortfall),
-			FormatBytes(shortfall.RequiredBytes), FormatBytes(shortfall.AvailableBytes), FormatBytes(shortfall.KeptBytes), FormatBytes(shortfall.ShortfallBytes))
+		fmt.Fprintf(output, "    %s: %s needed, %s available, %s kept for clients; add or free %s\n",
+			formatShortfallNode(shortfall),
+			FormatBytes(shortfall.RequiredBytes), FormatBytes(shortfall.AvailableBytes), FormatBytes(
+				shortfall.KeptBytes), FormatBytes(shortfall.ShortfallBytes))
 	}
 	if omittedCount := len(shortfalls) - maxPrintedShortfalls; omittedCount > 0 {
 		fmt.Fprintf(output, "    and %s, which --json lists\n", english.Plural(omittedCount, "more node", ""))
@@ -194,13 +205,16 @@ func formatChunkCounts(traffic volumemeta.Traffic, logicalBytes int64) string {
 	}
 	scale := referenceChunkCount / float64(logicalBytes)
 	return fmt.Sprintf("%5.2f  %5.2f  %5.2f",
-		scale*float64(traffic.DiskReadBytes), scale*float64(traffic.DiskWriteBytes), scale*float64(traffic.NetworkBytes))
+		scale*float64(traffic.DiskReadBytes), scale*float64(traffic.DiskWriteBytes), scale*float64(
+			traffic.NetworkBytes))
 }
 
-// describePlannedDuration gives no figure if the transfers take under a second, as those of a merge do, because other work then dominates.
+// describePlannedDuration gives no figure if the transfers take under a second, as those of a merge do, because other
+// work then dominates.
 func describePlannedDuration(report *waveadmin.ConversionReport) string {
 	if report.DurationSeconds < 1 {
-		return "duration: not estimated, because the cap does not limit this wave; it grows with the number of volumes and the bytes to scrub"
+		return "duration: not estimated, because the cap does not limit this wave; it grows with the number of " +
+			"volumes and the bytes to scrub"
 	}
 	return fmt.Sprintf("duration: about %s; longer if nodes are overloaded", formatSeconds(report.DurationSeconds))
 }

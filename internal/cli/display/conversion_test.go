@@ -16,10 +16,16 @@ func TestPrintConversion(t *testing.T) {
 	report := &waveadmin.ConversionReport{
 		State: waveadmin.ConversionFinished, Targets: map[string]erasure.Profile{"c0": {DataCount: 6, ParityCount: 3}},
 		LogicalBytes: 12 * chunkBytes, StoredBytesChange: 3 * chunkBytes, DurationSeconds: 1.5,
-		Measured:    volumemeta.Traffic{DiskReadBytes: 6 * chunkBytes, DiskWriteBytes: 3 * chunkBytes, NetworkBytes: 8.25 * chunkBytes},
-		Minimum:     volumemeta.Traffic{DiskReadBytes: 6 * chunkBytes, DiskWriteBytes: 3 * chunkBytes, NetworkBytes: 8 * chunkBytes},
-		FullRewrite: volumemeta.Traffic{DiskReadBytes: 12 * chunkBytes, DiskWriteBytes: 18 * chunkBytes, NetworkBytes: 30 * chunkBytes},
-		Scrub:       volumemeta.Traffic{DiskReadBytes: chunkBytes},
+		Measured: volumemeta.Traffic{
+			DiskReadBytes: 6 * chunkBytes, DiskWriteBytes: 3 * chunkBytes, NetworkBytes: 8.25 * chunkBytes,
+		},
+		Minimum: volumemeta.Traffic{
+			DiskReadBytes: 6 * chunkBytes, DiskWriteBytes: 3 * chunkBytes, NetworkBytes: 8 * chunkBytes,
+		},
+		FullRewrite: volumemeta.Traffic{
+			DiskReadBytes: 12 * chunkBytes, DiskWriteBytes: 18 * chunkBytes, NetworkBytes: 30 * chunkBytes,
+		},
+		Scrub: volumemeta.Traffic{DiskReadBytes: chunkBytes},
 	}
 	var output strings.Builder
 	PrintConversion(&output, report)
@@ -33,7 +39,8 @@ func TestPrintConversion(t *testing.T) {
 `, output.String())
 
 	report.State, report.ProgressFraction, report.RemainingVolumeCount = waveadmin.ConversionRunning, 0.5, 1
-	require.Equal(t, "Conversion of c0 to 6+3: running, 50% of 192 MiB done, 1 volume remaining after 1.5s", FormatConversionSummary(report))
+	require.Equal(t, "Conversion of c0 to 6+3: running, 50% of 192 MiB done, 1 volume remaining after 1.5s",
+		FormatConversionSummary(report))
 
 	output.Reset()
 	PrintConversion(&output, &waveadmin.ConversionReport{State: waveadmin.ConversionPlanned})

@@ -36,14 +36,16 @@ func PrintIssue(output io.Writer, report *certadmin.IssueReport) {
 		fmt.Fprintf(output, "Use it with --config %s, and copy both files together.\n", report.ConfigFile)
 	}
 	if report.FormerSerial != "" {
-		fmt.Fprintf(output, "Copy it to its holder, and then run: restripe credentials revoke %s\n", report.FormerSerial)
+		fmt.Fprintf(output, "Copy it to its holder, and then run: restripe credentials revoke %s\n",
+			report.FormerSerial)
 	}
 }
 
 // PrintRotation prints the result of a step, and the next one.
 func PrintRotation(output io.Writer, report *certadmin.RotationReport) {
 	nextSteps := map[certadmin.RotationStep]certadmin.RotationStep{
-		certadmin.TrustStep: certadmin.ReissueStep, certadmin.ReissueStep: certadmin.DistrustStep, certadmin.DistrustStep: certadmin.CheckStep,
+		certadmin.TrustStep: certadmin.ReissueStep, certadmin.ReissueStep: certadmin.DistrustStep,
+		certadmin.DistrustStep: certadmin.CheckStep,
 	}
 	if next, exists := nextSteps[report.Step]; exists {
 		fmt.Fprintf(output, "Rewrote %d credentials files under %s.\n", report.FileCount, report.Directory)

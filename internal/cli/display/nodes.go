@@ -72,11 +72,13 @@ func PrintNodeReport(output io.Writer, report *nodeadmin.NodeReport) {
 		if node.IsEmpty() {
 			state = strings.Replace(state, "draining", "drained", 1)
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%d\t%s\t%s\t%d\n", node.Name, state, node.Rack, node.Cohort, node.Address,
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%d\t%s\t%s\t%d\n", node.Name, state, node.Rack, node.Cohort,
+			node.Address,
 			node.ShardCount, FormatBytes(node.StoredBytes), FormatBytes(node.FreeBytes), node.ReplicaCount)
 	}
 	if report.Drain.VolumeCount > 0 {
-		fmt.Fprintf(table, "\n%s yet to leave the draining nodes.\n", english.Plural(report.Drain.VolumeCount, "volume has", "volumes have"))
+		fmt.Fprintf(table, "\n%s yet to leave the draining nodes.\n",
+			english.Plural(report.Drain.VolumeCount, "volume has", "volumes have"))
 		printBacklog(table, report.Drain)
 	}
 	if report.IsRebalancing {
@@ -99,12 +101,14 @@ func PrintRebalance(output io.Writer, report *nodeadmin.RebalanceReport) {
 	table := newTable(output)
 	defer table.Flush()
 	if report.IsRunning {
-		fmt.Fprintf(table, "The rebalance is running, and %s moving.\n", english.Plural(report.MovingCount, "volume is", "volumes are"))
+		fmt.Fprintf(table, "The rebalance is running, and %s moving.\n",
+			english.Plural(report.MovingCount, "volume is", "volumes are"))
 	}
 	if report.Planned.VolumeCount == 0 {
 		fmt.Fprintln(table, "No further move would make the nodes more even.")
 	} else {
-		fmt.Fprintf(table, "To move: %s of %s.\n", FormatBytes(report.PlannedBytes), english.Plural(report.Planned.VolumeCount, "volume", ""))
+		fmt.Fprintf(table, "To move: %s of %s.\n", FormatBytes(report.PlannedBytes),
+			english.Plural(report.Planned.VolumeCount, "volume", ""))
 	}
 	printBacklog(table, report.Planned)
 	var rows []string
@@ -122,10 +126,13 @@ func PrintLocation(output io.Writer, location *dataadmin.ObjectLocation) {
 	table := newTable(output)
 	defer table.Flush()
 	fmt.Fprintf(table, "%q in bucket %s, version %s: %s in tablet %d, %s, fault tolerance %d\n",
-		location.Key, location.Bucket, location.VersionID, FormatBytes(location.Size), location.Tablet, location.Condition, location.FaultTolerance)
+		location.Key, location.Bucket, location.VersionID, FormatBytes(location.Size), location.Tablet,
+		location.Condition, location.FaultTolerance)
 	for _, row := range location.Rows {
-		fmt.Fprintf(table, "\nBytes %d-%d: volume %s (%s), block %d, chunks of %s, %s\nROLE\tSHARD\tNODE\tRACK\tHEALTH\n",
-			row.Offset, row.Offset+row.Length-1, row.Volume, row.Profile, row.Block, FormatBytes(row.ChunkBytes), row.Condition)
+		fmt.Fprintf(table, "\nBytes %d-%d: volume %s (%s), block %d, chunks of %s, "+
+			"%s\nROLE\tSHARD\tNODE\tRACK\tHEALTH\n",
+			row.Offset, row.Offset+row.Length-1, row.Volume, row.Profile, row.Block, FormatBytes(
+				row.ChunkBytes), row.Condition)
 		for _, chunk := range row.Chunks {
 			if chunk.IsRetiring {
 				chunk.Health += ", retiring"
@@ -149,7 +156,8 @@ func PrintDamage(output io.Writer, report *dataadmin.DamageReport) {
 		if object.UploadID != "" {
 			version = "upload:" + object.UploadID
 		}
-		fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\t%q\n", object.Condition, object.FaultTolerance, FormatBytes(object.Size), object.Bucket, version, object.Key)
+		fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\t%q\n", object.Condition, object.FaultTolerance,
+			FormatBytes(object.Size), object.Bucket, version, object.Key)
 	}
 	if report.NextCursor != "" {
 		fmt.Fprintf(table, "\nFor the next page, pass --cursor %s\n", report.NextCursor)

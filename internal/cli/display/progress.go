@@ -18,9 +18,11 @@ import (
 
 const progressLineInterval = 5 * time.Second
 
-// WaitWithProgress is client.WaitForConversion with a progress bar if output is a terminal, and occasional lines otherwise.
-// It ends with client.CheckDeletions.
-func WaitWithProgress(ctx context.Context, output io.Writer, client *admin.Client, started *waveadmin.ConversionReport) (*waveadmin.ConversionReport, error) {
+// WaitWithProgress is client.WaitForConversion with a progress bar if output is a terminal, and occasional lines
+// otherwise. It ends with client.CheckDeletions.
+func WaitWithProgress(
+	ctx context.Context, output io.Writer, client *admin.Client, started *waveadmin.ConversionReport,
+) (*waveadmin.ConversionReport, error) {
 	report, err := waitForWave(ctx, output, client, started)
 	if err != nil {
 		return report, err
@@ -28,7 +30,9 @@ func WaitWithProgress(ctx context.Context, output io.Writer, client *admin.Clien
 	return report, client.CheckDeletions(ctx)
 }
 
-func waitForWave(ctx context.Context, output io.Writer, client *admin.Client, started *waveadmin.ConversionReport) (*waveadmin.ConversionReport, error) {
+func waitForWave(
+	ctx context.Context, output io.Writer, client *admin.Client, started *waveadmin.ConversionReport,
+) (*waveadmin.ConversionReport, error) {
 	if !isTerminal(output) {
 		return client.WaitForConversion(ctx, started, newLinePrinter(output, started))
 	}
@@ -58,7 +62,9 @@ func newLinePrinter(output io.Writer, started *waveadmin.ConversionReport) func(
 	}
 }
 
-func startProgressBar(output io.Writer, started *waveadmin.ConversionReport) (updateBar func(*waveadmin.ConversionReport), removeBar func()) {
+func startProgressBar(
+	output io.Writer, started *waveadmin.ConversionReport,
+) (updateBar func(*waveadmin.ConversionReport), removeBar func()) {
 	var latest atomic.Pointer[waveadmin.ConversionReport]
 	latest.Store(started)
 	container := mpb.New(mpb.WithOutput(output), mpb.WithWidth(24))

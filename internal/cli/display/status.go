@@ -73,7 +73,8 @@ func groupNodes(nodes []statusadmin.NodeStatus, getGroupName func(statusadmin.No
 	for _, node := range nodes {
 		group := groups[getGroupName(node)]
 		if group.nodeCount++; isUp(node) {
-			group.freeBytes, group.capacityBytes = group.freeBytes+node.FreeBytes, group.capacityBytes+node.CapacityBytes
+			group.freeBytes, group.capacityBytes = group.freeBytes+node.FreeBytes,
+				group.capacityBytes+node.CapacityBytes
 		} else {
 			group.downCount++
 		}
@@ -83,7 +84,8 @@ func groupNodes(nodes []statusadmin.NodeStatus, getGroupName func(statusadmin.No
 }
 
 func (group nodeGroup) formatColumns() string {
-	return fmt.Sprintf("%d\t%d\t%s\t%s", group.nodeCount, group.downCount, FormatBytes(group.freeBytes), FormatBytes(group.capacityBytes))
+	return fmt.Sprintf("%d\t%d\t%s\t%s", group.nodeCount, group.downCount, FormatBytes(group.freeBytes),
+		FormatBytes(group.capacityBytes))
 }
 
 // printRows prints a table of at most maxListedCount rows, unless there are none.
@@ -114,7 +116,8 @@ func printRacks(table io.Writer, nodes []statusadmin.NodeStatus) {
 	racks := groupNodes(nodes, func(node statusadmin.NodeStatus) string { return node.Rack })
 	var rows []string
 	for _, name := range slices.SortedFunc(maps.Keys(racks), func(a, b string) int {
-		return cmp.Or(cmp.Compare(racks[b].downCount, racks[a].downCount), cmp.Compare(len(a), len(b)), cmp.Compare(a, b))
+		return cmp.Or(cmp.Compare(racks[b].downCount, racks[a].downCount), cmp.Compare(len(a), len(b)),
+			cmp.Compare(a, b))
 	}) {
 		rows = append(rows, name+"\t"+racks[name].formatColumns())
 	}
@@ -126,7 +129,8 @@ func printNodes(table io.Writer, nodes []statusadmin.NodeStatus) {
 	for _, node := range nodes {
 		if len(nodes) <= maxListedCount || formatNodeState(node) != cluster.NodeUp.String() {
 			rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s", node.Name, formatNodeState(node),
-				node.Rack, node.Cohort, node.Address, FormatBytes(node.FreeBytes), FormatBytes(node.CapacityBytes), strings.Join(node.Roles, ",")))
+				node.Rack, node.Cohort, node.Address, FormatBytes(node.FreeBytes), FormatBytes(node.CapacityBytes),
+				strings.Join(node.Roles, ",")))
 		}
 	}
 	if len(nodes) > maxListedCount {
@@ -157,11 +161,14 @@ func printSummary(table io.Writer, status *statusadmin.Status) {
 		fmt.Fprintf(table, "  not rack tolerant now:\t%s\n", FormatBytes(status.LogicalBytesRackVulnerable))
 	}
 	if packing := status.Packing; packing != (statusadmin.PackingStatus{}) {
-		fmt.Fprintf(table, "Packing:\t%s waiting, %s moved so far\n", FormatBytes(packing.UnpackedBytes), FormatBytes(packing.PackedBytes))
-		fmt.Fprintf(table, "Compaction:\t%s deleted in packed rows, %s moved so far\n", FormatBytes(packing.DeadBytes), FormatBytes(packing.CompactedBytes))
+		fmt.Fprintf(table, "Packing:\t%s waiting, %s moved so far\n", FormatBytes(packing.UnpackedBytes),
+			FormatBytes(packing.PackedBytes))
+		fmt.Fprintf(table, "Compaction:\t%s deleted in packed rows, %s moved so far\n", FormatBytes(packing.DeadBytes),
+			FormatBytes(packing.CompactedBytes))
 	}
 	if quarantine := status.Quarantine; quarantine != nil {
-		fmt.Fprintf(table, "Quarantined:\t%s that the backup of %s does not list\n", FormatBytes(quarantine.StoredBytes), quarantine.BackupTime.Format(time.RFC3339))
+		fmt.Fprintf(table, "Quarantined:\t%s that the backup of %s does not list\n",
+			FormatBytes(quarantine.StoredBytes), quarantine.BackupTime.Format(time.RFC3339))
 	}
 	fmt.Fprintf(table, "Metadata:\t%s\n", FormatBytes(status.MetadataBytes))
 	printRanges(table, status.Ranges)
@@ -176,7 +183,8 @@ func printSummary(table io.Writer, status *statusadmin.Status) {
 	fmt.Fprintf(table, "Cold start:\ttolerates %s\n", coldStart)
 	fmt.Fprintf(table, "Fault tolerance:\t%s\n", formatFaultTolerance(status))
 	for _, tolerance := range slices.Sorted(maps.Keys(status.LogicalBytesByFaultTolerance)) {
-		fmt.Fprintf(table, "  at tolerance %d:\t%s\n", tolerance, FormatBytes(status.LogicalBytesByFaultTolerance[tolerance]))
+		fmt.Fprintf(table, "  at tolerance %d:\t%s\n", tolerance,
+			FormatBytes(status.LogicalBytesByFaultTolerance[tolerance]))
 	}
 	if status.RackLoss != nil {
 		fmt.Fprintf(table, "After a rack loss:\t%s\n", formatRackLossStatus(*status.RackLoss))

@@ -13,7 +13,9 @@ import (
 func TestPrintStatusSummarizesLargeCluster(t *testing.T) {
 	status := &statusadmin.Status{Cohorts: []statusadmin.CohortStatus{{Name: "c0"}}}
 	for index := range 3960 {
-		node := statusadmin.NodeStatus{Name: fmt.Sprint("n", index), Rack: fmt.Sprint("r", index%33), Cohort: "c0", State: "up"}
+		node := statusadmin.NodeStatus{
+			Name: fmt.Sprint("n", index), Rack: fmt.Sprint("r", index%33), Cohort: "c0", State: "up",
+		}
 		if node.Rack == "r7" {
 			node.State, node.Reason = "down", "no answer"
 		}
@@ -26,7 +28,10 @@ func TestPrintStatusSummarizesLargeCluster(t *testing.T) {
 	var output strings.Builder
 	PrintStatus(&output, status)
 	require.Less(t, strings.Count(output.String(), "\n"), 150)
-	for _, expected := range []string{`c0 +\S+ +3960 +120 `, `RACK.*\nr7 +120 +120 `, `3840 of 3960 nodes are up`, `n7 +down: no answer`, `800 of 1000 tablets`, `and 990 more`} {
+	for _, expected := range []string{
+		`c0 +\S+ +3960 +120 `, `RACK.*\nr7 +120 +120 `, `3840 of 3960 nodes are up`, `n7 +down: no answer`,
+		`800 of 1000 tablets`, `and 990 more`,
+	} {
 		require.Regexp(t, expected, output.String())
 	}
 }

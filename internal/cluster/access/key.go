@@ -1,8 +1,8 @@
 // Package access defines the access keys of customers, stores them in the root tablet and caches them on gateways.
 //
-// A request passes two checks. The S3 layer compares the route's rights with the key's grants for the bucket and the object key.
-// The object layer compares the key's customer with the owner in the bucket record whose ID it then uses, so a
-// cached record of a deleted bucket never gives access to its successor.
+// A request passes two checks. The S3 layer compares the route's rights with the key's grants for the bucket and the
+// object key. The object layer compares the key's customer with the owner in the bucket record whose ID it then uses,
+// so a cached record of a deleted bucket never gives access to its successor.
 package access
 
 import (
@@ -25,7 +25,8 @@ const (
 // ErrForeignBucket means that a bucket belongs to another customer.
 const ErrForeignBucket errkind.Kind = "bucket of another customer"
 
-// Key is an S3 access key. A revoked key keeps its record, without the secret, so that gateways learn of the revocation.
+// Key is an S3 access key. A revoked key keeps its record, without the secret, so that gateways learn of the
+// revocation.
 type Key struct {
 	AccessKey string `cbor:"1,keyasint"`
 	SecretKey string `cbor:"2,keyasint,omitempty"`
@@ -71,7 +72,8 @@ var (
 	secretKeyPattern = regexp.MustCompile(`^[!-~]{8,128}$`)
 )
 
-// ValidateKeyPair refuses an access key that a signature cannot carry, and a secret that is short or was pasted wrongly.
+// ValidateKeyPair refuses an access key that a signature cannot carry, and a secret that is short or was pasted
+// wrongly.
 func ValidateKeyPair(accessKey, secretKey string) error {
 	if !accessKeyPattern.MatchString(accessKey) {
 		return errkind.Invalid.Errorf("the access key must have 3 to 128 letters, digits or characters of ._@+-")

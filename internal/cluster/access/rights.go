@@ -26,13 +26,16 @@ const (
 	DeleteVersion
 	// SetRetention allows setting a retention or legal hold with Write, and a default retention with Manage.
 	SetRetention
-	// Import, with Write or Delete, allows a new version to keep an ID, time and ETag, and to lack the default retention.
+	// Import, with Write or Delete, allows a new version to keep an ID, time and ETag, and to lack the default
+	// retention.
 	Import
 
 	AllRights = Read | Write | Delete | Manage | BypassGovernance | DeleteVersion | SetRetention | Import
 )
 
-var rightNames = []string{"read", "write", "delete", "manage", "bypass-governance", "delete-version", "set-retention", "import"}
+var rightNames = []string{
+	"read", "write", "delete", "manage", "bypass-governance", "delete-version", "set-retention", "import",
+}
 
 // addFormerlyImplied returns the rights that allow what these did before DeleteVersion and SetRetention existed.
 func (rights Rights) addFormerlyImplied() Rights {
@@ -74,7 +77,8 @@ func (rights *Rights) Set(text string) error {
 		case name == "all":
 			parsed = AllRights
 		case name != "none":
-			return errkind.Invalid.Errorf("unknown right %q: expected all, none, or a list of %s", name, strings.Join(rightNames, ", "))
+			return errkind.Invalid.Errorf("unknown right %q: expected all, none, or a list of %s", name,
+				strings.Join(rightNames, ", "))
 		}
 	}
 	*rights = parsed

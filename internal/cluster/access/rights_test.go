@@ -13,7 +13,9 @@ import (
 
 func TestSetRights(t *testing.T) {
 	rights := AllRights
-	for text, expected := range map[string]Rights{"none": 0, "ALL": AllRights, "delete, Read": Read | Delete, "bypass-governance": BypassGovernance} {
+	for text, expected := range map[string]Rights{
+		"none": 0, "ALL": AllRights, "delete, Read": Read | Delete, "bypass-governance": BypassGovernance,
+	} {
 		require.NoError(t, rights.Set(text))
 		require.Equal(t, expected, rights, text)
 	}
@@ -44,7 +46,8 @@ func TestLongestPrefixDecides(t *testing.T) {
 	grants := Grants{"repo": Read | Write, "repo/locks/": Delete, "*/shared/": Read, "logs/a/b/": Write, "logs/a": 0}
 	for path, expected := range map[string]Rights{
 		"repo/": Read | Write, "repo/locks": Read | Write, "repo/locks/1": Delete, "repo/shared/1": Read | Write,
-		"repository/locks/1": 0, "logs/": 0, "logs/shared/1": Read, "logs/a/b/1": Write, "logs/a/c": 0, "logs/x/a/b/": 0,
+		"repository/locks/1": 0, "logs/": 0, "logs/shared/1": Read, "logs/a/b/1": Write, "logs/a/c": 0,
+		"logs/x/a/b/": 0,
 	} {
 		bucket, objectKey, _ := strings.Cut(path, "/")
 		require.Equal(t, expected, grants.GetRights(bucket, objectKey), path)
@@ -57,7 +60,9 @@ func TestRightsOfAPrefixFollowFromThoseOfItsKeys(t *testing.T) {
 	for range 2000 {
 		grants := Grants{}
 		for range 4 {
-			grant := Grant{Bucket: []string{"bucket", "other", AllBuckets}[random.IntN(3)], Prefix: objectKeys[random.IntN(7)]}
+			grant := Grant{
+				Bucket: []string{"bucket", "other", AllBuckets}[random.IntN(3)], Prefix: objectKeys[random.IntN(7)],
+			}
 			grants[grant.getScope()] = Rights(random.IntN(8))
 		}
 		for _, prefix := range objectKeys {

@@ -63,7 +63,8 @@ func handleUpdate[Request, Response any](
 	})
 }
 
-// handleKeyUpdate stores the key that buildKey returns. The response lacks the secret, because the tablet stores it too.
+// handleKeyUpdate stores the key that buildKey returns. The response lacks the secret, because the tablet stores it
+// too.
 func handleKeyUpdate[Request any](
 	host *tablet.Host, method tablet.Method[Request, Key], buildKey func(*tablet.Transaction, Request) (Key, error),
 ) {
@@ -133,7 +134,8 @@ func setGrant(transaction *tablet.Transaction, request GrantRequest) (Key, error
 	}
 	key.Grants[request.getScope()] = request.Rights
 	if len(key.Grants) > maxGrantCount {
-		return key, errkind.Invalid.Errorf("access key %q already has the maximum of %d grants", key.AccessKey, maxGrantCount)
+		return key, errkind.Invalid.Errorf("access key %q already has the maximum of %d grants", key.AccessKey,
+			maxGrantCount)
 	}
 	return key, nil
 }

@@ -81,7 +81,8 @@ func TestChangesOfACustomer(t *testing.T) {
 
 	_, err = runUpdate(f, changeCustomer, CustomerChange{Name: "alice", QuotaBytes: new(int64(100))})
 	require.NoError(t, err)
-	require.NoError(t, StoreRemainingBytes(t.Context(), f.leader, []Customer{{Name: "alice", QuotaBytes: 100, RemainingBytes: 7}}))
+	require.NoError(t,
+		StoreRemainingBytes(t.Context(), f.leader, []Customer{{Name: "alice", QuotaBytes: 100, RemainingBytes: 7}}))
 	require.NoError(t, StoreRemainingBytes(t.Context(), f.leader, []Customer{{Name: "alice", QuotaBytes: 50}}))
 	customer, err := runUpdate(f, changeCustomer, suspension)
 	require.NoError(t, err)

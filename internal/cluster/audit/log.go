@@ -93,7 +93,9 @@ func handleUpdate[Request any](
 	method.Handle(host, func(
 		ctx context.Context, leader *tablet.Leader, id tablet.RequestID, request Request,
 	) (metadata.Empty, error) {
-		return tablet.Update(ctx, leader, id, logLockKey, func(transaction *tablet.Transaction) (metadata.Empty, error) {
+		return tablet.Update(ctx, leader, id, logLockKey, func(
+			transaction *tablet.Transaction,
+		) (metadata.Empty, error) {
 			return metadata.Empty{}, update(transaction, request)
 		})
 	})

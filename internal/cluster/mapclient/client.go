@@ -86,7 +86,9 @@ func (client *Client) listCandidates(id tablet.ID) []topology.Peer {
 	}
 	// The cached members of the root may all have been replaced, and the seeds too.
 	announced := slices.Clone(client.GetRootRecord().Membership.Peers)
-	members = slices.Concat(members, slices.DeleteFunc(announced, func(peer topology.Peer) bool { return slices.Contains(members, peer) }))
+	members = slices.Concat(members, slices.DeleteFunc(announced, func(peer topology.Peer) bool {
+		return slices.Contains(members, peer)
+	}))
 	isMember := func(seed topology.Peer) bool {
 		return slices.ContainsFunc(members, func(member topology.Peer) bool { return member.Address == seed.Address })
 	}
@@ -112,7 +114,9 @@ func (client *Client) BindToNode(ctx context.Context, id topology.NodeID) (conte
 }
 
 // BindToNodeCondition returns a context that also ends once isUsable fails for the node id in the cached map.
-func (client *Client) BindToNodeCondition(ctx context.Context, id topology.NodeID, isUsable func(cluster.Node) bool) (context.Context, context.CancelFunc) {
+func (client *Client) BindToNodeCondition(
+	ctx context.Context, id topology.NodeID, isUsable func(cluster.Node) bool,
+) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)
 	go func() {
 		defer cancel()
@@ -132,7 +136,9 @@ func (client *Client) BindToNodeCondition(ctx context.Context, id topology.NodeI
 
 // SyncMap returns a map that includes every change committed before the call.
 func (client *Client) SyncMap(ctx context.Context) (*cluster.Map, error) {
-	return client.syncs.SubmitRequest(ctx, metadata.Empty{}, func(ctx context.Context, _ []metadata.Empty) (*cluster.Map, error) {
+	return client.syncs.SubmitRequest(ctx, metadata.Empty{}, func(
+		ctx context.Context, _ []metadata.Empty,
+	) (*cluster.Map, error) {
 		return client.fetchMap(ctx, GetDelta)
 	})
 }
@@ -140,7 +146,9 @@ func (client *Client) SyncMap(ctx context.Context) (*cluster.Map, error) {
 // PublishTablet calls PublishTablets, together with this process's other leaders.
 func (client *Client) PublishTablet(ctx context.Context, entry cluster.Tablet) error {
 	publication := Publication{Tablet: entry, RestoreEpoch: client.GetMap().Restore.Epoch}
-	_, err := client.publications.SubmitRequest(ctx, publication, func(ctx context.Context, batch []Publication) (metadata.Empty, error) {
+	_, err := client.publications.SubmitRequest(ctx, publication, func(
+		ctx context.Context, batch []Publication,
+	) (metadata.Empty, error) {
 		return PublishTablets.Call(ctx, client.Router, metadata.RootTablet, batch)
 	})
 	return err
@@ -152,7 +160,9 @@ func (client *Client) fetchMap(ctx context.Context, method tablet.Method[uint64,
 }
 
 // fetchChanges fetches the whole map if the cluster has been restored since base, because versions then start again.
-func (client *Client) fetchChanges(ctx context.Context, method tablet.Method[uint64, cluster.Delta], base *cluster.Map) (*cluster.Map, error) {
+func (client *Client) fetchChanges(
+	ctx context.Context, method tablet.Method[uint64, cluster.Delta], base *cluster.Map,
+) (*cluster.Map, error) {
 	delta, err := method.Call(ctx, client.Router, metadata.RootTablet, base.Version)
 	if ctx.Err() == nil {
 		client.isRootUnavailable.Store(errors.Is(err, errkind.Unavailable))
@@ -177,7 +187,8 @@ func (client *Client) fetchChanges(ctx context.Context, method tablet.Method[uin
 	defer client.mutex.Unlock()
 	switch cachedEpoch := client.current.Restore.Epoch; {
 	case delta.RestoreEpoch < cachedEpoch:
-		return nil, errkind.Unavailable.Errorf("a root of restore epoch %d has answered, and the cluster is in epoch %d", delta.RestoreEpoch, cachedEpoch)
+		return nil, errkind.Unavailable.Errorf("a root of restore epoch %d has answered, and the cluster is in "+
+			"epoch %d", delta.RestoreEpoch, cachedEpoch)
 	case delta.RestoreEpoch > cachedEpoch:
 		client.current = &cluster.Map{}
 	}
@@ -198,9 +209,11 @@ func (client *Client) updateMinRestoreEpoch() {
 // IsRootUnavailable reports whether the latest attempt to fetch the map has found no leader of the root.
 func (client *Client) IsRootUnavailable() bool { return client.isRootUnavailable.Load() }
 
-// SyncMapToVersion returns the cached map if it has reached version in the restore epoch of the latest answer, and otherwise calls SyncMap.
+// SyncMapToVersion returns the cached map if it has reached version in the restore epoch of the latest answer, and
+// otherwise calls SyncMap.
 func (client *Client) SyncMapToVersion(ctx context.Context, version uint64) (*cluster.Map, error) {
-	if current := client.GetMap(); current.Version >= version && uint32(current.Restore.Epoch) >= client.Router.GetAnsweredRestoreEpoch() {
+	if current := client.GetMap(); current.Version >= version &&
+		uint32(current.Restore.Epoch) >= client.Router.GetAnsweredRestoreEpoch() {
 		return current, nil
 	}
 	return client.SyncMap(ctx)
@@ -210,15 +223,21 @@ func (client *Client) SyncMapToVersion(ctx context.Context, version uint64) (*cl
 // fails, those nodes count as down. It waits for a failover of the root only if it lacks a node's address.
 func (client *Client) SyncMapForVolume(ctx context.Context, volume *volumemeta.Volume) {
 	nodes := client.GetMap().Nodes
-	if !client.SyncMapForAddresses(ctx, volume) && slices.ContainsFunc(volume.Shards, func(entry volumemeta.Shard) bool { return entry.AuditedEpoch > nodes[entry.Node].Epoch }) {
+	if !client.SyncMapForAddresses(ctx, volume) &&
+		slices.ContainsFunc(volume.Shards, func(entry volumemeta.Shard) bool {
+			return entry.AuditedEpoch > nodes[entry.Node].Epoch
+		}) {
 		client.TrySyncMap(ctx)
 	}
 }
 
-// SyncMapForAddresses refreshes the map if it lacks the address of one of the volume's nodes, and reports whether it tried.
+// SyncMapForAddresses refreshes the map if it lacks the address of one of the volume's nodes, and reports whether it
+// tried.
 func (client *Client) SyncMapForAddresses(ctx context.Context, volume *volumemeta.Volume) bool {
 	nodes := client.GetMap().Nodes
-	isIncomplete := slices.ContainsFunc(volume.Shards, func(entry volumemeta.Shard) bool { return nodes[entry.Node].Address == "" })
+	isIncomplete := slices.ContainsFunc(volume.Shards, func(entry volumemeta.Shard) bool {
+		return nodes[entry.Node].Address == ""
+	})
 	if isIncomplete {
 		_, _ = client.SyncMap(ctx)
 	}
@@ -249,7 +268,8 @@ func (client *Client) PollMap(ctx context.Context) {
 	var lastErr error
 	clock.RunPeriodically(ctx, "refresh the cluster map", announcementCheckInterval, func(ctx context.Context) error {
 		interval := pollInterval
-		if announced := client.announced.Load(); announced != nil && time.Since(announced.receivedAt) < announcementLifetime {
+		if announced := client.announced.Load(); announced != nil &&
+			time.Since(announced.receivedAt) < announcementLifetime {
 			if announced.version <= client.GetMap().Version {
 				interval = confirmedPollInterval
 			} else if announced.receivedAt.After(polledAt) {
@@ -262,7 +282,8 @@ func (client *Client) PollMap(ctx context.Context) {
 		ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 		defer cancel()
 		polledAt = time.Now()
-		// The first map must be linearizable, because recovering replicas rely on its memberships being newer than their start.
+		// The first map must be linearizable, because recovering replicas rely on its memberships being newer than
+		// their start.
 		if client.GetMap().Version == 0 {
 			_, lastErr = client.SyncMap(ctx)
 		} else {

@@ -11,8 +11,8 @@ func (client *Client) GetRootRecord() cluster.RootRecord {
 	return client.root
 }
 
-// AnnounceRoot reports whether record is newer than all earlier ones. If so, the client also searches for the root at its members,
-// and calls no tablet of an earlier restore epoch.
+// AnnounceRoot reports whether record is newer than all earlier ones. If so, the client also searches for the root at
+// its members, and calls no tablet of an earlier restore epoch.
 func (client *Client) AnnounceRoot(record cluster.RootRecord) bool {
 	client.mutex.Lock()
 	defer client.mutex.Unlock()
@@ -24,8 +24,8 @@ func (client *Client) AnnounceRoot(record cluster.RootRecord) bool {
 	return isNewer
 }
 
-// JoinInitialization discards a record of another cluster than id, so that AnnounceRoot accepts the records of that one.
-// A client with a map stays in the cluster of its map.
+// JoinInitialization discards a record of another cluster than id, so that AnnounceRoot accepts the records of that
+// one. A client with a map stays in the cluster of its map.
 func (client *Client) JoinInitialization(id cluster.InitializationID) {
 	client.mutex.Lock()
 	defer client.mutex.Unlock()

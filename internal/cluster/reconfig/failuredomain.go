@@ -20,22 +20,27 @@ func CheckProfileFits(clusterMap *cluster.Map, cohort string, profile erasure.Pr
 	if fitted := clusterMap.FitProfile(profile); fitted != profile {
 		consequence = "so its volumes get " + fitted.String()
 	}
-	return errkind.Conflict.Errorf("too few %ss: the policy %s of cohort %s would not survive the loss of a %[1]s, %[4]s: "+
-		"add %[1]ss, or lower `restripe settings --failure-domain`", clusterMap.FailureDomain, profile, cohort, consequence)
+	return errkind.Conflict.Errorf("too few %ss: the policy %s of cohort %s would not survive the loss of a %[1]s, "+
+		"%[4]s: "+
+		"add %[1]ss, or lower `restripe settings --failure-domain`", clusterMap.FailureDomain, profile, cohort,
+		consequence)
 }
 
 // CheckRequiredDomains fails if a policy fits fewer profiles than on the nodes of previous.
 func CheckRequiredDomains(current *cluster.Map, previous *cluster.Map) error {
 	for cohort := range current.CountCohortNodes() {
 		profile := previous.FitProfile(current.GetPolicy(cohort).Profile)
-		if previous.CanPlaceProfile(profile) && !current.CanPlaceProfile(profile) && len(current.GetCohortSize(cohort).Nodes) > 0 {
-			return errkind.Conflict.Errorf("new data of cohort %s, at %s, would not survive the loss of a %s: add nodes, or convert it to a narrower profile", cohort, profile, current.FailureDomain)
+		if previous.CanPlaceProfile(profile) && !current.CanPlaceProfile(profile) &&
+			len(current.GetCohortSize(cohort).Nodes) > 0 {
+			return errkind.Conflict.Errorf("new data of cohort %s, at %s, would not survive the loss of a %s: add "+
+				"nodes, or convert it to a narrower profile", cohort, profile, current.FailureDomain)
 		}
 	}
 	return nil
 }
 
-// listPolicyProfiles returns the distinct policies of the cohorts, and with includesWave those that an active wave replaces.
+// listPolicyProfiles returns the distinct policies of the cohorts, and with includesWave those that an active wave
+// replaces.
 func listPolicyProfiles(current *cluster.Map, includesWave bool) []erasure.Profile {
 	profiles := map[erasure.Profile]bool{}
 	for cohort := range current.CountCohortNodes() {

@@ -34,5 +34,6 @@ func NewOutdatedNodeError(current *cluster.Map, outdatedNodes []cluster.Node) er
 	first := outdatedNodes[0]
 	return errkind.Conflict.Errorf("%s not support format level %d, such as %s, which is %s: "+
 		"upgrade them, or remove those that will not return",
-		english.Plural(len(outdatedNodes), "node does", "nodes do"), current.GetLevels().Required+1, first.Name, first.State)
+		english.Plural(len(outdatedNodes), "node does", "nodes do"), current.GetLevels().Required+1, first.Name,
+		first.State)
 }

@@ -21,13 +21,15 @@ func TestPlanFinalization(t *testing.T) {
 		expectedLevel       release.Level
 		expectedOutdatedIDs []topology.NodeID
 	}{
-		"one level":              {[]node{{4, cluster.NodeUp}, {4, cluster.NodeUp}}, 4, nil},
-		"mixed":                  {[]node{{5, cluster.NodeUp}, {4, cluster.NodeUp}}, 4, []topology.NodeID{2}},
-		"all upgraded":           {[]node{{5, cluster.NodeUp}, {5, cluster.NodeDown}}, 5, nil},
-		"down, former release":   {[]node{{5, cluster.NodeUp}, {4, cluster.NodeDown}}, 4, []topology.NodeID{2}},
-		"down, without levels":   {[]node{{5, cluster.NodeUp}, {0, cluster.NodeDown}}, 4, []topology.NodeID{2}},
-		"nothing to finalize":    {[]node{{4, cluster.NodeUp}, {0, cluster.NodeDown}}, 4, nil},
-		"lost and replaced":      {[]node{{5, cluster.NodeUp}, {4, cluster.NodeLost}, {4, cluster.NodeReplaced}}, 5, nil},
+		"one level":            {[]node{{4, cluster.NodeUp}, {4, cluster.NodeUp}}, 4, nil},
+		"mixed":                {[]node{{5, cluster.NodeUp}, {4, cluster.NodeUp}}, 4, []topology.NodeID{2}},
+		"all upgraded":         {[]node{{5, cluster.NodeUp}, {5, cluster.NodeDown}}, 5, nil},
+		"down, former release": {[]node{{5, cluster.NodeUp}, {4, cluster.NodeDown}}, 4, []topology.NodeID{2}},
+		"down, without levels": {[]node{{5, cluster.NodeUp}, {0, cluster.NodeDown}}, 4, []topology.NodeID{2}},
+		"nothing to finalize":  {[]node{{4, cluster.NodeUp}, {0, cluster.NodeDown}}, 4, nil},
+		"lost and replaced": {
+			[]node{{5, cluster.NodeUp}, {4, cluster.NodeLost}, {4, cluster.NodeReplaced}}, 5, nil,
+		},
 		"only a lost node knows": {[]node{{4, cluster.NodeUp}, {5, cluster.NodeLost}}, 4, nil},
 		"two new levels":         {[]node{{6, cluster.NodeUp}, {5, cluster.NodeUp}}, 5, []topology.NodeID{2}},
 	} {

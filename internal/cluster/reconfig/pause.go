@@ -49,12 +49,14 @@ func SetWaveState(current *cluster.Map, state cluster.WaveState, cohorts ...stri
 		return err
 	}
 	switch {
-	case state == cluster.WavePaused, state == cluster.WaveRunning && (current.Wave.IsActive() || !current.Pause.IsZero()):
+	case state == cluster.WavePaused, state == cluster.WaveRunning &&
+		(current.Wave.IsActive() || !current.Pause.IsZero()):
 		setPause(&current.Config, planPause(current, cohorts, state == cluster.WavePaused))
 	case state == cluster.WaveRunning:
 		return errkind.Conflict.Errorf("no conversion is in progress or paused")
 	case !current.Wave.IsActive():
-		return errkind.Conflict.Errorf("no conversion is in progress as part of a wave; `restripe convert pause` holds those that a policy starts")
+		return errkind.Conflict.Errorf("no conversion is in progress as part of a wave; `restripe convert pause` " +
+			"holds those that a policy starts")
 	case state == cluster.WaveFinished:
 		current.Pause = current.GetPause()
 		current.Wave.State = cluster.WaveFinished
@@ -66,16 +68,20 @@ func SetWaveState(current *cluster.Map, state cluster.WaveState, cohorts ...stri
 	return nil
 }
 
-// cancelCohorts takes cohorts, or all cohorts if that is empty, out of the active wave. It restores their previous policy
-// for new volumes, and converts nothing back. It ends their pause, so that committed conversions delete their old parity.
+// cancelCohorts takes cohorts, or all cohorts if that is empty, out of the active wave. It restores their previous
+// policy for new volumes, and converts nothing back. It ends their pause, so that committed conversions delete their
+// old parity.
 func cancelCohorts(current *cluster.Map, cohorts []string) {
 	if len(cohorts) == 0 {
 		cohorts = slices.Collect(maps.Keys(current.Wave.Targets))
 	}
 	pause := planPause(current, cohorts, false)
-	policies, targets, previous := clonePolicies(&current.Config), maps.Clone(current.Wave.Targets), maps.Clone(current.Wave.Previous)
+	policies, targets, previous := clonePolicies(&current.Config), maps.Clone(current.Wave.Targets), maps.Clone(
+		current.Wave.Previous)
 	for _, cohort := range cohorts {
-		policies[cohort] = cluster.Policy{Profile: previous[cohort], IsFrozen: true, VerificationWaveID: policies[cohort].VerificationWaveID}
+		policies[cohort] = cluster.Policy{
+			Profile: previous[cohort], IsFrozen: true, VerificationWaveID: policies[cohort].VerificationWaveID,
+		}
 		delete(targets, cohort)
 		delete(previous, cohort)
 	}

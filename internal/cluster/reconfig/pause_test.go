@@ -23,7 +23,8 @@ func TestPauseNeedsNoWaveAndOutlastsOne(t *testing.T) {
 		require.NoError(t, SetWaveState(clusterMap, end))
 		require.Equal(t, []string{"old"}, clusterMap.ListPausedCohorts())
 	}
-	require.True(t, clusterMap.IsVolumePaused(&volumemeta.Volume{Shards: []volumemeta.Shard{{Node: 2}, {Node: 1}}}), "a shared volume")
+	require.True(t, clusterMap.IsVolumePaused(&volumemeta.Volume{Shards: []volumemeta.Shard{{Node: 2}, {Node: 1}}}),
+		"a shared volume")
 	require.False(t, clusterMap.IsVolumePaused(&volumemeta.Volume{Shards: []volumemeta.Shard{{Node: 2}}}))
 	require.NoError(t, SetWaveState(clusterMap, cluster.WaveRunning, "old"))
 	require.Zero(t, clusterMap.Pause)
@@ -47,7 +48,10 @@ func TestCancellationOfOneCohortKeepsTheOthers(t *testing.T) {
 	require.Equal(t, cluster.WavePaused, clusterMap.Wave.State)
 	require.Equal(t, map[string]erasure.Profile{"old": wideProfile}, clusterMap.Wave.Targets)
 	require.Len(t, original.Targets, 2, "an earlier map is immutable")
-	require.Equal(t, map[string]cluster.Policy{"old": {Profile: wideProfile}, "young": {Profile: narrowProfile, IsFrozen: true}}, clusterMap.Policies)
+	require.Equal(t,
+		map[string]cluster.Policy{
+			"old": {Profile: wideProfile}, "young": {Profile: narrowProfile, IsFrozen: true},
+		}, clusterMap.Policies)
 	require.ErrorContains(t, SetWaveState(clusterMap, cluster.WaveCancelled, "young"), "not part of wave 1")
 	require.ErrorIs(t, SetWaveState(clusterMap, cluster.WaveCancelled, ""), errkind.Invalid)
 	require.NoError(t, SetWaveState(clusterMap, cluster.WaveCancelled, "old"))
@@ -57,14 +61,19 @@ func TestCancellationOfOneCohortKeepsTheOthers(t *testing.T) {
 func TestAutomaticRequestCannotEndPause(t *testing.T) {
 	clusterMap := newTestMap(30)
 	require.NoError(t, SetWaveState(clusterMap, cluster.WavePaused, "old"))
-	_, err := PlanWave(clusterMap, cluster.WaveRequest{Profile: wideProfile, Cohorts: []string{"old"}, ExpectedWaveID: new(clusterMap.Wave.ID)}, time.Time{})
+	_, err := PlanWave(clusterMap,
+		cluster.WaveRequest{
+			Profile: wideProfile, Cohorts: []string{"old"}, ExpectedWaveID: new(clusterMap.Wave.ID),
+		}, time.Time{})
 	require.ErrorIs(t, err, errkind.Conflict)
 }
 
 func TestCancellationKeepsTheRackToleranceOfWrites(t *testing.T) {
 	for _, target := range []erasure.Profile{narrowProfile, {DataCount: 6, ParityCount: 2}} {
 		// The keys are the rack counts at the start and at the cancellation of the wave.
-		for rackCounts, expected := range map[[2]int]erasure.Profile{{5, 4}: narrowProfile, {5, 5}: wideProfile, {4, 4}: wideProfile} {
+		for rackCounts, expected := range map[[2]int]erasure.Profile{
+			{5, 4}: narrowProfile, {5, 5}: wideProfile, {4, 4}: wideProfile,
+		} {
 			clusterMap := newTestMap(20)
 			clusterMap.Settings.DefaultProfile = wideProfile
 			assignRacks := func(rackCount int) {
@@ -79,14 +88,16 @@ func TestCancellationKeepsTheRackToleranceOfWrites(t *testing.T) {
 			assignRacks(rackCounts[1])
 			require.NoError(t, SetWaveState(clusterMap, cluster.WaveCancelled))
 			require.Equal(t, cluster.Policy{Profile: wideProfile, IsFrozen: true}, clusterMap.GetPolicy("old"))
-			require.Equal(t, expected, clusterMap.FitProfile(wideProfile), "wave to %s, rack counts %v", target, rackCounts)
+			require.Equal(t, expected, clusterMap.FitProfile(wideProfile), "wave to %s, rack counts %v", target,
+				rackCounts)
 		}
 	}
 }
 
 func TestCancellationDoesNotRestoreAnAbandonedWeakerTarget(t *testing.T) {
 	for _, targets := range [][]erasure.Profile{
-		{{DataCount: 6, ParityCount: 2}, narrowProfile}, {{DataCount: 6, ParityCount: 2}, wideProfile}, {wideProfile, narrowProfile},
+		{{DataCount: 6, ParityCount: 2}, narrowProfile}, {{DataCount: 6, ParityCount: 2}, wideProfile},
+		{wideProfile, narrowProfile},
 	} {
 		clusterMap := newTestMap(20)
 		for _, target := range targets {

@@ -17,9 +17,10 @@ import (
 	"restripe/internal/placement"
 )
 
-// PlanWave returns the configuration that starts a wave. It takes over the cohorts of an active wave, and ends the pause
-// of the requested cohorts only. A request that the active wave already covers joins that wave, so its measurement
-// stays whole. A request for verification always starts a new wave, so that no earlier scrub counts. No request removes it.
+// PlanWave returns the configuration that starts a wave. It takes over the cohorts of an active wave, and ends the
+// pause of the requested cohorts only. A request that the active wave already covers joins that wave, so its
+// measurement stays whole. A request for verification always starts a new wave, so that no earlier scrub counts. No
+// request removes it.
 func PlanWave(current *cluster.Map, request cluster.WaveRequest, now time.Time) (cluster.Config, error) {
 	next := current.Config
 	if err := validateWave(current, request); err != nil {
@@ -54,10 +55,13 @@ func PlanWave(current *cluster.Map, request cluster.WaveRequest, now time.Time) 
 		next.Policies[cohort] = policy
 	}
 	next.UnfrozenNodes = maps.Clone(current.UnfrozenNodes)
-	maps.DeleteFunc(next.UnfrozenNodes, func(_ topology.NodeID, cohort string) bool { return slices.Contains(cohorts, cohort) })
+	maps.DeleteFunc(next.UnfrozenNodes, func(_ topology.NodeID, cohort string) bool {
+		return slices.Contains(cohorts, cohort)
+	})
 	isCovered := maps.Equal(next.Wave.Targets, current.Wave.Targets) && maps.Equal(next.Policies, current.Policies)
 	if current.Wave.IsActive() && isCovered && request.Reencode == current.Wave.Reencode {
-		next.Wave.ID, next.Wave.StartedAt, next.Wave.JoinCount = current.Wave.ID, current.Wave.StartedAt, current.Wave.JoinCount+1
+		next.Wave.ID, next.Wave.StartedAt, next.Wave.JoinCount = current.Wave.ID, current.Wave.StartedAt,
+			current.Wave.JoinCount+1
 	}
 	setPause(&next, planPause(current, request.Cohorts, false))
 	return next, nil
@@ -79,7 +83,8 @@ func validateWave(current *cluster.Map, request cluster.WaveRequest) error {
 	}
 	nodes := current.ListNodes(cluster.Node.IsRemainingStorage)
 	if width := request.Profile.GetWidth(); width > len(nodes) {
-		return errkind.Invalid.Errorf("profile %s needs %d storage nodes, and the cluster has %d that are neither lost nor draining", request.Profile, width, len(nodes))
+		return errkind.Invalid.Errorf("profile %s needs %d storage nodes, and the cluster has %d that are neither "+
+			"lost nor draining", request.Profile, width, len(nodes))
 	}
 	return validateWaveDomain(current, request)
 }

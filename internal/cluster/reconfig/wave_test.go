@@ -23,16 +23,21 @@ var (
 
 // newTestMap returns nodeCount storage nodes that alternate between the cohorts "old" and "young".
 func newTestMap(nodeCount int) *cluster.Map {
-	clusterMap := &cluster.Map{Config: cluster.Config{Settings: metadata.NewDefaultSettings()}, Nodes: map[topology.NodeID]cluster.Node{}}
+	clusterMap := &cluster.Map{
+		Config: cluster.Config{Settings: metadata.NewDefaultSettings()}, Nodes: map[topology.NodeID]cluster.Node{},
+	}
 	for id := range topology.NodeID(nodeCount) {
-		info := cluster.NodeInfo{ID: id + 1, Cohort: []string{"old", "young"}[id%2], Roles: []config.Role{config.RoleStorage}}
+		info := cluster.NodeInfo{
+			ID: id + 1, Cohort: []string{"old", "young"}[id%2], Roles: []config.Role{config.RoleStorage},
+		}
 		clusterMap.Nodes[info.ID] = cluster.Node{NodeInfo: info, State: cluster.NodeUp}
 	}
 	return clusterMap
 }
 
 func startWave(t *testing.T, clusterMap *cluster.Map, profile erasure.Profile, cohorts ...string) cluster.Wave {
-	next, err := PlanWave(clusterMap, cluster.WaveRequest{Profile: profile, Cohorts: cohorts}, clusterMap.Wave.StartedAt.Add(time.Hour))
+	next, err := PlanWave(clusterMap, cluster.WaveRequest{Profile: profile, Cohorts: cohorts},
+		clusterMap.Wave.StartedAt.Add(time.Hour))
 	require.NoError(t, err)
 	clusterMap.Config = next
 	return next.Wave
@@ -64,7 +69,8 @@ func TestCancellationRestoresThePolicyAndFreezesVolumes(t *testing.T) {
 	require.NoError(t, SetWaveState(clusterMap, cluster.WaveCancelled))
 	require.Equal(t, narrowProfile, clusterMap.GetPolicyProfile([]topology.NodeID{1, 2}))
 	for _, profile := range []erasure.Profile{narrowProfile, wideProfile} {
-		require.Equal(t, profile, clusterMap.GetTargetProfile(&volumemeta.Volume{Profile: profile, Shards: []volumemeta.Shard{{Node: 1}}}))
+		require.Equal(t, profile,
+			clusterMap.GetTargetProfile(&volumemeta.Volume{Profile: profile, Shards: []volumemeta.Shard{{Node: 1}}}))
 	}
 	require.ErrorIs(t, SetWaveState(clusterMap, cluster.WaveRunning), errkind.Conflict)
 	require.ErrorIs(t, SetWaveState(clusterMap, cluster.WaveCancelled), errkind.Conflict)
@@ -91,7 +97,9 @@ func TestOutdatedRequestCannotReplaceWave(t *testing.T) {
 }
 
 func TestWaveDoesNotCountLostOrDrainingNodes(t *testing.T) {
-	for nodeCount, expectedMessage := range map[int]string{19: "too few racks: 12+3 would not survive the loss of a rack", 15: "needs 15 storage nodes"} {
+	for nodeCount, expectedMessage := range map[int]string{
+		19: "too few racks: 12+3 would not survive the loss of a rack", 15: "needs 15 storage nodes",
+	} {
 		healthy := newTestMap(nodeCount)
 		for id, node := range healthy.Nodes {
 			node.Rack = fmt.Sprint("r", (id-1)%5)
@@ -100,8 +108,11 @@ func TestWaveDoesNotCountLostOrDrainingNodes(t *testing.T) {
 		healthy.Config = RaiseFailureDomain(healthy)
 		_, err := PlanWave(healthy, cluster.WaveRequest{Profile: wideProfile}, time.Now())
 		require.NoError(t, err)
-		for _, change := range []func(*cluster.Node){cluster.NewDrainChange(false), func(node *cluster.Node) { node.State = cluster.NodeLost }} {
-			_, err := PlanWave(healthy.PreviewNodes([]topology.NodeID{5}, change), cluster.WaveRequest{Profile: wideProfile}, time.Now())
+		for _, change := range []func(*cluster.Node){cluster.NewDrainChange(false), func(node *cluster.Node) {
+			node.State = cluster.NodeLost
+		}} {
+			_, err := PlanWave(healthy.PreviewNodes([]topology.NodeID{5}, change),
+				cluster.WaveRequest{Profile: wideProfile}, time.Now())
 			require.ErrorContains(t, err, expectedMessage)
 		}
 	}
@@ -109,9 +120,14 @@ func TestWaveDoesNotCountLostOrDrainingNodes(t *testing.T) {
 
 func TestVerificationLastsUntilTheCohortIsConvertedAgain(t *testing.T) {
 	clusterMap := newTestMap(30)
-	oldVolume, youngVolume := &volumemeta.Volume{Shards: []volumemeta.Shard{{Node: 1}}}, &volumemeta.Volume{Shards: []volumemeta.Shard{{Node: 2}}}
+	oldVolume, youngVolume := &volumemeta.Volume{
+		Shards: []volumemeta.Shard{{Node: 1}},
+	}, &volumemeta.Volume{Shards: []volumemeta.Shard{{Node: 2}}}
 	requestVerification := func() uint64 {
-		next, err := PlanWave(clusterMap, cluster.WaveRequest{Profile: wideProfile, Cohorts: []string{"old"}, Verify: true}, clusterMap.Wave.StartedAt)
+		next, err := PlanWave(clusterMap,
+			cluster.WaveRequest{
+				Profile: wideProfile, Cohorts: []string{"old"}, Verify: true,
+			}, clusterMap.Wave.StartedAt)
 		require.NoError(t, err)
 		clusterMap.Config = next
 		return next.Wave.ID

@@ -79,9 +79,12 @@ func isMemberDecodable(available []erasure.Shard, extent shard.Extent) bool {
 	if !extent.IsPacked() || len(available) == 0 {
 		return false
 	}
-	request, chunkSize := erasure.Request{Sources: available, UsedSlots: extent.Shape.UsedSlots}, extent.Shape.GetChunkSize()
+	request, chunkSize := erasure.Request{
+		Sources: available, UsedSlots: extent.Shape.UsedSlots,
+	}, extent.Shape.GetChunkSize()
 	for slot := extent.Offset / chunkSize; slot*chunkSize < extent.Offset+extent.Length; slot++ {
-		request.Targets = append(request.Targets, erasure.Shard{Role: erasure.NewDataRole(int(slot)), Node: available[0].Node})
+		request.Targets = append(request.Targets,
+			erasure.Shard{Role: erasure.NewDataRole(int(slot)), Node: available[0].Node})
 	}
 	_, err := erasure.NewPlan(request)
 	return err == nil

@@ -17,7 +17,9 @@ import (
 
 func TestPackedMemberIsReadableIfItsOwnChunksAre(t *testing.T) {
 	code, profile := metadata.NewDefaultSettings().Code, erasure.Profile{DataCount: 6, ParityCount: 3}
-	volume, current := &volumemeta.Volume{Code: code, Profile: profile}, &cluster.Map{Nodes: map[topology.NodeID]cluster.Node{}}
+	volume, current := &volumemeta.Volume{Code: code, Profile: profile}, &cluster.Map{
+		Nodes: map[topology.NodeID]cluster.Node{},
+	}
 	// The first stripe has lost 4 chunks, and the second 1.
 	for _, role := range code.ListRoles(profile) {
 		slot, node := code.GetSlot(role), cluster.Node{State: cluster.NodeUp}
@@ -36,18 +38,27 @@ func TestPackedMemberIsReadableIfItsOwnChunksAre(t *testing.T) {
 		5 * shard.BlockSize:    {Degraded, 0},
 		8*shard.BlockSize + 10: {Degraded, 0},
 	} {
-		require.Equal(t, expected, GetRowHealth(current, volume, shard.Extent{Shape: shape, Offset: offset, Length: 10}), "offset %d", offset)
+		require.Equal(t, expected,
+			GetRowHealth(current, volume, shard.Extent{Shape: shape, Offset: offset, Length: 10}), "offset %d", offset)
 	}
-	require.Equal(t, Health{Unreadable, -1}, GetRowHealth(current, volume, shard.Extent{Shape: shape, Length: shape.GetCapacity()}))
+	require.Equal(t, Health{Unreadable, -1},
+		GetRowHealth(current, volume, shard.Extent{Shape: shape, Length: shape.GetCapacity()}))
 }
 
 func TestRowThatNeedsAnExcludedNodeIsUnverified(t *testing.T) {
 	code, profile := metadata.NewDefaultSettings().Code, erasure.Profile{DataCount: 12, ParityCount: 3}
 	shape := shard.RowShape{ChunkBlocks: 1, UsedSlots: 12}
-	for reason, expected := range map[cluster.DownReason]Condition{cluster.BrokenLink: Unverified, cluster.NoAnswer: Unreadable} {
-		volume, current := &volumemeta.Volume{Code: code, Profile: profile}, &cluster.Map{Nodes: map[topology.NodeID]cluster.Node{}}
+	for reason, expected := range map[cluster.DownReason]Condition{
+		cluster.BrokenLink: Unverified, cluster.NoAnswer: Unreadable,
+	} {
+		volume, current := &volumemeta.Volume{Code: code, Profile: profile}, &cluster.Map{
+			Nodes: map[topology.NodeID]cluster.Node{},
+		}
 		for index, role := range code.ListRoles(profile) {
-			node := cluster.Node{NodeInfo: cluster.NodeInfo{ID: topology.NodeID(index + 1), Roles: []config.Role{config.RoleStorage}}, State: cluster.NodeUp}
+			node := cluster.Node{
+				NodeInfo: cluster.NodeInfo{ID: topology.NodeID(index + 1), Roles: []config.Role{config.RoleStorage}},
+				State:    cluster.NodeUp,
+			}
 			if index < profile.ParityCount {
 				node.State = cluster.NodeLost
 			} else if index == profile.ParityCount {
@@ -56,6 +67,7 @@ func TestRowThatNeedsAnExcludedNodeIsUnverified(t *testing.T) {
 			current.Nodes[node.ID] = node
 			volume.Shards = append(volume.Shards, volumemeta.Shard{Role: role, Node: node.ID})
 		}
-		require.Equal(t, Health{expected, -1}, GetRowHealth(current, volume, shard.Extent{Shape: shape, Length: shape.GetCapacity()}), "reason %v", reason)
+		require.Equal(t, Health{expected, -1},
+			GetRowHealth(current, volume, shard.Extent{Shape: shape, Length: shape.GetCapacity()}), "reason %v", reason)
 	}
 }

@@ -38,10 +38,12 @@ func ListUntriedBlocks(current *cluster.Map, volume *volumemeta.Volume) shard.Ra
 	return blocks
 }
 
-// IsExtentLost reports whether extent would be unreadable even if every node in the state NodeDown came back. mayRecover is
-// true if more of volume may become readable, and the replaced nodes that cannot return alone leave extent readable.
+// IsExtentLost reports whether extent would be unreadable even if every node in the state NodeDown came back.
+// mayRecover is true if more of volume may become readable, and the replaced nodes that cannot return alone leave
+// extent readable.
 func IsExtentLost(current *cluster.Map, volume *volumemeta.Volume, extent shard.Extent) (isLost, mayRecover bool) {
-	return isExtentUndecodable(current, volume, extent, cluster.NodeLost), mayDecodeMore(current, volume) && !isExtentUndecodable(current, volume, extent, cluster.NodeReplaced)
+	return isExtentUndecodable(current, volume, extent, cluster.NodeLost), mayDecodeMore(current, volume) &&
+		!isExtentUndecodable(current, volume, extent, cluster.NodeReplaced)
 }
 
 // getRecoveryState is GetShardState, except that a replaced node that may return with its disk counts as NodeLost.
@@ -60,13 +62,16 @@ func mayDecodeMore(current *cluster.Map, volume *volumemeta.Volume) bool {
 		return state == cluster.NodeDown || state == cluster.NodeLost
 	})
 	awaitsAudit := slices.ContainsFunc(volume.Shards, func(entry volumemeta.Shard) bool {
-		return current.Nodes[entry.Node].State == cluster.NodeUp && entry.Damage == volumemeta.Intact && !current.IsShardHealthy(entry)
+		return current.Nodes[entry.Node].State == cluster.NodeUp && entry.Damage == volumemeta.Intact &&
+			!current.IsShardHealthy(entry)
 	})
 	return hasAbsentNode || awaitsAudit || len(ListUntriedBlocks(current, volume)) > 0
 }
 
 // isExtentUndecodable omits the shards on nodes in minExcludedState or a later one.
-func isExtentUndecodable(current *cluster.Map, volume *volumemeta.Volume, extent shard.Extent, minExcludedState cluster.NodeState) bool {
+func isExtentUndecodable(
+	current *cluster.Map, volume *volumemeta.Volume, extent shard.Extent, minExcludedState cluster.NodeState,
+) bool {
 	committed := volume.ListCommittedShards()
 	remaining := make([]erasure.Shard, 0, len(committed))
 	for _, entry := range committed {
@@ -75,5 +80,6 @@ func isExtentUndecodable(current *cluster.Map, volume *volumemeta.Volume, extent
 		}
 	}
 	return len(remaining) < len(committed) &&
-		erasure.GetFaultTolerance(remaining, extent.GetShape(volume.Code.DataSlots).UsedSlots) < 0 && !isMemberDecodable(remaining, extent)
+		erasure.GetFaultTolerance(remaining, extent.GetShape(volume.Code.DataSlots).UsedSlots) < 0 &&
+		!isMemberDecodable(remaining, extent)
 }

@@ -48,18 +48,24 @@ func PlanReplicaMoves(current *cluster.Map) (changed []cluster.Tablet) {
 
 // hasMoveEnded is also true if a tablet that lacked a voter has added the target without giving up the source.
 func hasMoveEnded(current *cluster.Map, entry cluster.Tablet) bool {
-	return !entry.HasMember(entry.Move.From) || !current.Nodes[entry.Move.To].AcceptsReplicas() || entry.HasMember(entry.Move.To) && !entry.IsChanging()
+	return !entry.HasMember(entry.Move.From) || !current.Nodes[entry.Move.To].AcceptsReplicas() ||
+		entry.HasMember(entry.Move.To) && !entry.IsChanging()
 }
 
 func isMovable(current *cluster.Map, entry cluster.Tablet) bool {
 	isOutOfService := func(member topology.Peer) bool { return !current.Nodes[member.ID].IsInService() }
-	return len(entry.Members) >= current.GetMinVoterCount() && !entry.IsChanging() && !slices.ContainsFunc(entry.Members, isOutOfService)
+	return len(entry.Members) >= current.GetMinVoterCount() && !entry.IsChanging() &&
+		!slices.ContainsFunc(entry.Members, isOutOfService)
 }
 
 // selectMove returns an index of movable and a move that brings the loads of two servers closer, or the index -1.
 func selectMove(current *cluster.Map, movable []cluster.Tablet, loads serverLoads) (int, cluster.ReplicaMove) {
-	servers := slices.DeleteFunc(current.ListMetadataNodes(), func(node cluster.Node) bool { return !node.AcceptsReplicas() })
-	slices.SortStableFunc(servers, func(a, b cluster.Node) int { return cmp.Compare(loads.weights[a.ID], loads.weights[b.ID]) })
+	servers := slices.DeleteFunc(current.ListMetadataNodes(), func(node cluster.Node) bool {
+		return !node.AcceptsReplicas()
+	})
+	slices.SortStableFunc(servers, func(a, b cluster.Node) int {
+		return cmp.Compare(loads.weights[a.ID], loads.weights[b.ID])
+	})
 	for _, target := range servers {
 		for _, source := range slices.Backward(servers) {
 			difference := loads.weights[source.ID] - loads.weights[target.ID]
@@ -78,7 +84,8 @@ func selectMove(current *cluster.Map, movable []cluster.Tablet, loads serverLoad
 	return -1, cluster.ReplicaMove{}
 }
 
-// canMove requires that target has space, and that the move spreads the tablet's members over racks at least as evenly as before.
+// canMove requires that target has space, and that the move spreads the tablet's members over racks at least as evenly
+// as before.
 func canMove(current *cluster.Map, entry cluster.Tablet, source, target cluster.Node) bool {
 	if !entry.HasMember(source.ID) || entry.HasMember(target.ID) || target.MetadataSpace.IsLow() {
 		return false

@@ -20,14 +20,17 @@ func addServers(clusterMap *cluster.Map, serverCount, rackCount int) *cluster.Ma
 	for range serverCount {
 		index := len(clusterMap.Nodes) + len(delta.Nodes)
 		delta.Nodes = append(delta.Nodes, cluster.Node{State: cluster.NodeUp, NodeInfo: cluster.NodeInfo{
-			ID: topology.NodeID(index + 1), Name: fmt.Sprint("n", index), Rack: fmt.Sprint(index % rackCount), Roles: []config.Role{config.RoleMetadata},
+			ID: topology.NodeID(index + 1), Name: fmt.Sprint("n", index), Rack: fmt.Sprint(index % rackCount),
+			Roles: []config.Role{config.RoleMetadata},
 		}})
 	}
 	return clusterMap.ApplyDelta(delta)
 }
 
 func setMetadataSpace(clusterMap *cluster.Map, space tablet.SpaceLevel) *cluster.Map {
-	return clusterMap.PreviewNodes(cluster.ListNodeIDs(clusterMap.ListMetadataNodes()), func(node *cluster.Node) { node.MetadataSpace = space })
+	return clusterMap.PreviewNodes(cluster.ListNodeIDs(clusterMap.ListMetadataNodes()), func(node *cluster.Node) {
+		node.MetadataSpace = space
+	})
 }
 
 func newMapWithTablets(serverCount, rackCount, tabletCount int) *cluster.Map {
@@ -35,9 +38,15 @@ func newMapWithTablets(serverCount, rackCount, tabletCount int) *cluster.Map {
 }
 
 func newMapWithTabletsAndSpace(serverCount, rackCount, tabletCount int, space tablet.SpaceLevel) *cluster.Map {
-	clusterMap := setMetadataSpace(addServers(&cluster.Map{Config: cluster.Config{Settings: metadata.NewDefaultSettings()}}, serverCount, rackCount), space)
+	clusterMap := setMetadataSpace(addServers(&cluster.Map{
+		Config: cluster.Config{Settings: metadata.NewDefaultSettings()},
+	}, serverCount, rackCount), space)
 	for index := range tabletCount {
-		clusterMap = clusterMap.ApplyDelta(cluster.Delta{Tablets: []cluster.Tablet{{ID: tablet.ID(index + 1), Members: PlaceMembers(clusterMap, nil), IsReady: true}}})
+		clusterMap = clusterMap.ApplyDelta(cluster.Delta{
+			Tablets: []cluster.Tablet{
+				{ID: tablet.ID(index + 1), Members: PlaceMembers(clusterMap, nil), IsReady: true},
+			},
+		})
 	}
 	return clusterMap
 }
@@ -98,16 +107,20 @@ func TestReplicaMovesFollowTheSizesOfTablets(t *testing.T) {
 
 func requireBalancedMoves(t *testing.T, space tablet.SpaceLevel, voterCountsByRackCount map[int]int) {
 	for rackCount, voterCount := range voterCountsByRackCount {
-		clusterMap := setMetadataSpace(addServers(newMapWithTabletsAndSpace(12, rackCount, 48, space), 12, rackCount), space)
+		clusterMap := setMetadataSpace(addServers(newMapWithTabletsAndSpace(12, rackCount, 48, space), 12, rackCount),
+			space)
 		for changed := PlanReplicaMoves(clusterMap); len(changed) > 0; changed = PlanReplicaMoves(clusterMap) {
 			clusterMap = clusterMap.ApplyDelta(cluster.Delta{Tablets: changed})
 			require.Empty(t, PlanReplicaMoves(clusterMap), "further moves while %d are in progress", len(changed))
-			moving := slices.DeleteFunc(slices.Collect(maps.Values(clusterMap.Tablets)), func(entry cluster.Tablet) bool { return entry.Move == cluster.ReplicaMove{} })
+			moving := slices.DeleteFunc(slices.Collect(maps.Values(clusterMap.Tablets)),
+				func(entry cluster.Tablet) bool { return entry.Move == cluster.ReplicaMove{} })
 			require.LessOrEqual(t, len(moving), maxMoveCount)
 			for index := range moving {
 				entry := &moving[index]
 				require.False(t, entry.HasMember(entry.Move.To))
-				entry.Members = slices.DeleteFunc(slices.Clone(entry.Members), func(member topology.Peer) bool { return member.ID == entry.Move.From })
+				entry.Members = slices.DeleteFunc(slices.Clone(entry.Members), func(member topology.Peer) bool {
+					return member.ID == entry.Move.From
+				})
 				entry.Members = append(entry.Members, topology.Peer{ID: entry.Move.To})
 			}
 			clusterMap = clusterMap.ApplyDelta(cluster.Delta{Tablets: moving})
@@ -143,7 +156,9 @@ func planAllChanges(clusterMap *cluster.Map, members []topology.Peer) []topology
 	return members
 }
 
-func setServerSpace(clusterMap *cluster.Map, server topology.Peer, space tablet.SpaceLevel, capacityBytes int64) *cluster.Map {
+func setServerSpace(
+	clusterMap *cluster.Map, server topology.Peer, space tablet.SpaceLevel, capacityBytes int64,
+) *cluster.Map {
 	return clusterMap.PreviewNodes([]topology.NodeID{server.ID}, func(node *cluster.Node) {
 		node.MetadataSpace, node.MetadataCapacityBytes = space, capacityBytes
 	})
@@ -167,7 +182,8 @@ func TestFullServerWithoutASpareReturnsOnlyWithAmpleSpace(t *testing.T) {
 	const tabletBytes = 1 << 30
 	for _, serverCount := range []int{8, 12} {
 		clusterMap := newMapWithTabletsAndSpace(serverCount, 4, 1, tablet.SpaceAmple)
-		clusterMap = clusterMap.PreviewNodes(cluster.ListNodeIDs(clusterMap.ListMetadataNodes()), func(node *cluster.Node) {
+		clusterMap = clusterMap.PreviewNodes(cluster.ListNodeIDs(
+			clusterMap.ListMetadataNodes()), func(node *cluster.Node) {
 			node.MetadataBytes = tabletBytes
 		})
 		members := clusterMap.Tablets[1].Members
@@ -199,7 +215,9 @@ func TestTabletKeepsSevenVotersBesideFullServers(t *testing.T) {
 
 func TestBalancingLeavesHalfOfASmallServerFree(t *testing.T) {
 	const tabletBytes = 1 << 30
-	for capacityBytes, expectedCount := range map[int64]int{tabletBytes / 2: 0, 7 * tabletBytes: 3, 13 * tabletBytes: 6} {
+	for capacityBytes, expectedCount := range map[int64]int{
+		tabletBytes / 2: 0, 7 * tabletBytes: 3, 13 * tabletBytes: 6,
+	} {
 		clusterMap := newMapWithTabletsAndSpace(8, 4, 24, tablet.SpaceAmple)
 		servers := clusterMap.ListMetadataNodes()
 		small := servers[0]
@@ -212,12 +230,17 @@ func TestBalancingLeavesHalfOfASmallServerFree(t *testing.T) {
 		for range len(clusterMap.Tablets) {
 			moved := PlanReplicaMoves(clusterMap)
 			for index, entry := range moved {
-				kept := slices.DeleteFunc(slices.Clone(entry.Members), func(member topology.Peer) bool { return member.ID == entry.Move.From })
-				moved[index] = cluster.Tablet{ID: entry.ID, Members: append(kept, clusterMap.Nodes[entry.Move.To].GetPeer())}
+				kept := slices.DeleteFunc(slices.Clone(entry.Members), func(member topology.Peer) bool {
+					return member.ID == entry.Move.From
+				})
+				moved[index] = cluster.Tablet{
+					ID: entry.ID, Members: append(kept, clusterMap.Nodes[entry.Move.To].GetPeer()),
+				}
 			}
 			clusterMap = clusterMap.ApplyDelta(cluster.Delta{Tablets: moved})
 		}
-		require.Equal(t, expectedCount, clusterMap.CountReplicas()[uint64(small.ID)], "capacity of %d bytes", capacityBytes)
+		require.Equal(t, expectedCount, clusterMap.CountReplicas()[uint64(small.ID)], "capacity of %d bytes",
+			capacityBytes)
 	}
 }
 

@@ -45,7 +45,8 @@ func (placer voterPlacer) getRackLimit() int {
 	return max(cluster.MinVoterRackLimit, placer.targetCount/4)
 }
 
-// removeExcessVoters returns up to targetCount of voters. It removes those of the largest racks first, and then the last.
+// removeExcessVoters returns up to targetCount of voters. It removes those of the largest racks first, and then the
+// last.
 func (placer voterPlacer) removeExcessVoters(voters []placement.Node) []placement.Node {
 	voterCount := min(len(voters), placer.targetCount)
 	for rackLimit := placer.getRackLimit(); ; rackLimit++ {

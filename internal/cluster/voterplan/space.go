@@ -9,7 +9,8 @@ import (
 )
 
 // newAmpleSpaceFilter returns whether a server has ample space both for its present replicas and for its share of all
-// tablets at the full number of voters. The first alone holds for any empty server, which would fill up, leave, and join again.
+// tablets at the full number of voters. The first alone holds for any empty server, which would fill up, leave, and
+// join again.
 func newAmpleSpaceFilter(current *cluster.Map) func(cluster.Node) bool {
 	hasCapacity := newCapacityFilter(current, current.GetFullVoterCount())
 	return func(node cluster.Node) bool { return node.MetadataSpace == tablet.SpaceAmple && hasCapacity(node) }
@@ -17,7 +18,9 @@ func newAmpleSpaceFilter(current *cluster.Map) func(cluster.Node) bool {
 
 // newCapacityFilter returns whether a server's capacity is ample for its share of all tablets at voterCount voters.
 func newCapacityFilter(current *cluster.Map, voterCount int) func(cluster.Node) bool {
-	servers := slices.DeleteFunc(current.ListMetadataNodes(), func(node cluster.Node) bool { return node.State.NeedsRebuild() || node.Intent.IsDraining })
+	servers := slices.DeleteFunc(current.ListMetadataNodes(), func(node cluster.Node) bool {
+		return node.State.NeedsRebuild() || node.Intent.IsDraining
+	})
 	serverCounts := map[string]int{}
 	for _, node := range servers {
 		serverCounts[node.Rack]++

@@ -31,7 +31,8 @@ func getTargetVoterCount(current *cluster.Map, servers []cluster.Node) int {
 		}
 	}
 	maxCount := min(len(permanent), current.GetFullVoterCount())
-	// Fewer than GetFullVoterCount voters tolerate only MinVoterRackLimit old disks, so no rack gets more for their sake.
+	// Fewer than GetFullVoterCount voters tolerate only MinVoterRackLimit old disks, so no rack gets more for their
+	// sake.
 	spreadCount := len(limitNodesPerRack(permanent, cluster.MinVoterRackLimit))
 	isFullCountSpread := len(limitNodesPerRack(permanent, current.GetVoterRackLimit())) >= current.GetFullVoterCount()
 	if spreadCount >= 4*cluster.MinVoterRackLimit && !isFullCountSpread {
@@ -47,14 +48,17 @@ func getTargetVoterCount(current *cluster.Map, servers []cluster.Node) int {
 
 // PlaceMembers returns the voters that a tablet should have. It prefers its voters, and then its learners.
 //
-// A voter that is lost or replaced is replaced, and stays while no server can replace it. Only a voter that an operator has retired
-// leaves without a replacement, and only if 2r+1 voters remain. It also stays while a replacement is only absent.
+// A voter that is lost or replaced is replaced, and stays while no server can replace it. Only a voter that an operator
+// has retired leaves without a replacement, and only if 2r+1 voters remain. It also stays while a replacement is only
+// absent.
 func PlaceMembers(current *cluster.Map, voters []topology.Peer, learners ...topology.Peer) []topology.Peer {
 	return placeMembers(current, voters, learners, cluster.Node.AcceptsReplicas)
 }
 
 // placeMembers adds only metadata servers that satisfy isCandidate.
-func placeMembers(current *cluster.Map, voters, learners []topology.Peer, isCandidate func(cluster.Node) bool) []topology.Peer {
+func placeMembers(
+	current *cluster.Map, voters, learners []topology.Peer, isCandidate func(cluster.Node) bool,
+) []topology.Peer {
 	var kept []placement.Node
 	var lost, draining, retired []topology.Peer
 	members := slices.Concat(voters, learners)
@@ -95,8 +99,12 @@ func listPeers(current *cluster.Map, servers []placement.Node) (peers []topology
 	return peers
 }
 
-func filterServers(current *cluster.Map, servers []placement.Node, isIncluded func(cluster.Node) bool) []placement.Node {
-	return slices.DeleteFunc(slices.Clone(servers), func(server placement.Node) bool { return !isIncluded(current.Nodes[topology.NodeID(server.ID)]) })
+func filterServers(
+	current *cluster.Map, servers []placement.Node, isIncluded func(cluster.Node) bool,
+) []placement.Node {
+	return slices.DeleteFunc(slices.Clone(servers), func(server placement.Node) bool {
+		return !isIncluded(current.Nodes[topology.NodeID(server.ID)])
+	})
 }
 
 // limitNodesPerRack returns the first rackLimit nodes of each rack, in their order.
@@ -111,7 +119,8 @@ func limitNodesPerRack(nodes []placement.Node, rackLimit int) (limited []placeme
 }
 
 // PlaceNewTablet returns the first members of a tablet. The first one campaigns first, so rotating spreads the leaders.
-// Servers that are up and in maintenance or draining take part if the tablet would otherwise tolerate fewer losses, as they do in existing tablets.
+// Servers that are up and in maintenance or draining take part if the tablet would otherwise tolerate fewer losses, as
+// they do in existing tablets.
 func PlaceNewTablet(current *cluster.Map, id tablet.ID) []topology.Peer {
 	var draining []topology.Peer
 	for _, node := range current.ListMetadataNodes() {
@@ -120,7 +129,9 @@ func PlaceNewTablet(current *cluster.Map, id tablet.ID) []topology.Peer {
 		}
 	}
 	members := PlaceMembers(current, nil)
-	extended := placeMembers(current, draining, nil, func(node cluster.Node) bool { return node.State == cluster.NodeUp && !node.Intent.IsDraining })
+	extended := placeMembers(current, draining, nil, func(node cluster.Node) bool {
+		return node.State == cluster.NodeUp && !node.Intent.IsDraining
+	})
 	if len(extended) > len(members) || current.SurvivesRackLoss(extended) && !current.SurvivesRackLoss(members) {
 		members = extended
 	}
@@ -130,9 +141,12 @@ func PlaceNewTablet(current *cluster.Map, id tablet.ID) []topology.Peer {
 
 // CheckNewTablet returns errkind.Unavailable if members are fewer than 2r+1 only because servers are down.
 func CheckNewTablet(current *cluster.Map, members []topology.Peer) error {
-	servers := slices.DeleteFunc(current.ListMetadataNodes(), func(node cluster.Node) bool { return node.State.NeedsRebuild() })
+	servers := slices.DeleteFunc(current.ListMetadataNodes(), func(node cluster.Node) bool {
+		return node.State.NeedsRebuild()
+	})
 	if minCount := min(current.GetMinVoterCount(), max(1, len(servers))); len(members) < minCount {
-		return errkind.Unavailable.Errorf("a new tablet needs %d metadata servers, and %d are up", minCount, len(members))
+		return errkind.Unavailable.Errorf("a new tablet needs %d metadata servers, and %d are up", minCount,
+			len(members))
 	}
 	return nil
 }

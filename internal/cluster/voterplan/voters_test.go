@@ -20,14 +20,19 @@ func newRackMap(racks string) (*cluster.Map, []topology.Peer) {
 	var delta cluster.Delta
 	var peers []topology.Peer
 	for index, rack := range racks {
-		info := cluster.NodeInfo{ID: topology.NodeID(index + 1), Rack: string(rack), Roles: []config.Role{config.RoleMetadata}}
-		delta.Nodes, peers = append(delta.Nodes, cluster.Node{NodeInfo: info, State: cluster.NodeUp}), append(peers, info.GetPeer())
+		info := cluster.NodeInfo{
+			ID: topology.NodeID(index + 1), Rack: string(rack), Roles: []config.Role{config.RoleMetadata},
+		}
+		delta.Nodes, peers = append(delta.Nodes, cluster.Node{NodeInfo: info, State: cluster.NodeUp}), append(peers,
+			info.GetPeer())
 	}
 	return (&cluster.Map{Config: cluster.Config{Settings: metadata.NewDefaultSettings()}}).ApplyDelta(delta), peers
 }
 
 func TestEighthVoterIsAddedUnlessItCostsRackTolerance(t *testing.T) {
-	for racks, expectedCount := range map[string]int{"aaabbbc": 7, "aaabbbcc": 8, "aaabbbca": 7, "aaabbbcac": 8, "aaaabbbb": 8, "abcdefghi": 8} {
+	for racks, expectedCount := range map[string]int{
+		"aaabbbc": 7, "aaabbbcc": 8, "aaabbbca": 7, "aaabbbcac": 8, "aaaabbbb": 8, "abcdefghi": 8,
+	} {
 		clusterMap, peers := newRackMap(racks)
 		placed := PlaceMembers(clusterMap, peers[:7])
 		require.Len(t, placed, expectedCount, racks)
@@ -41,18 +46,25 @@ func TestLostVotersAreKeptWithoutReplacements(t *testing.T) {
 	clusterMap, peers := newRackMap("abcdefgh")
 	loseNode := func(node *cluster.Node) { node.State = cluster.NodeLost }
 	require.ElementsMatch(t, peers, PlaceMembers(clusterMap.PreviewNodes([]topology.NodeID{1}, loseNode), peers))
-	require.ElementsMatch(t, peers[1:], PlaceMembers(clusterMap.PreviewNodes([]topology.NodeID{1}, cluster.NewDrainChange(false)), peers))
-	require.ElementsMatch(t, peers, PlaceMembers(clusterMap.PreviewNodes([]topology.NodeID{1}, func(node *cluster.Node) { node.State = cluster.NodeDown }), peers))
+	require.ElementsMatch(t, peers[1:],
+		PlaceMembers(clusterMap.PreviewNodes([]topology.NodeID{1}, cluster.NewDrainChange(false)), peers))
+	require.ElementsMatch(t, peers,
+		PlaceMembers(clusterMap.PreviewNodes([]topology.NodeID{1}, func(node *cluster.Node) {
+			node.State = cluster.NodeDown
+		}), peers))
 	placed := PlaceMembers(clusterMap.PreviewNodes([]topology.NodeID{1, 2, 3}, loseNode), peers)
 	require.ElementsMatch(t, peers, placed)
 }
 
 func TestReplicaMoveEndsWhenItsTargetHasBecomeTheEighthVoter(t *testing.T) {
 	clusterMap, peers := newRackMap("abcdefgh")
-	entry := cluster.Tablet{ID: 1, Members: peers, IsReady: true, Move: cluster.ReplicaMove{From: 1, To: 8}, Learners: []topology.NodeID{8}}
+	entry := cluster.Tablet{
+		ID: 1, Members: peers, IsReady: true, Move: cluster.ReplicaMove{From: 1, To: 8}, Learners: []topology.NodeID{8},
+	}
 	require.Empty(t, PlanReplicaMoves(clusterMap.ApplyDelta(cluster.Delta{Tablets: []cluster.Tablet{entry}})))
 	entry.Learners = nil
-	require.Equal(t, []cluster.Tablet{{ID: 1, Members: peers, IsReady: true}}, PlanReplicaMoves(clusterMap.ApplyDelta(cluster.Delta{Tablets: []cluster.Tablet{entry}})))
+	require.Equal(t, []cluster.Tablet{{ID: 1, Members: peers, IsReady: true}},
+		PlanReplicaMoves(clusterMap.ApplyDelta(cluster.Delta{Tablets: []cluster.Tablet{entry}})))
 }
 
 func TestTabletRecordKeepsTheMembership(t *testing.T) {
@@ -84,7 +96,8 @@ func TestNewTabletUsesServersInMaintenanceOnlyIfItsToleranceNeedsThem(t *testing
 
 func TestNewTabletUsesDrainingServersUpToSevenVoters(t *testing.T) {
 	clusterMap, _ := newRackMap("abcdefgh")
-	require.Len(t, PlaceNewTablet(clusterMap.PreviewNodes([]topology.NodeID{1, 2, 3}, cluster.NewDrainChange(false)), 1), 7)
+	require.Len(t,
+		PlaceNewTablet(clusterMap.PreviewNodes([]topology.NodeID{1, 2, 3}, cluster.NewDrainChange(false)), 1), 7)
 }
 
 func TestNewTabletWaitsForServersThatAreDown(t *testing.T) {
@@ -113,7 +126,8 @@ func TestVoterWithoutTheMetadataRoleIsReplaced(t *testing.T) {
 	node.Roles = []config.Role{config.RoleStorage}
 	clusterMap = clusterMap.ApplyDelta(cluster.Delta{Nodes: []cluster.Node{node}})
 	require.ElementsMatch(t, peers[1:], PlaceMembers(clusterMap, peers[:8]))
-	require.True(t, hasMoveEnded(clusterMap, cluster.Tablet{Members: peers[1:], Move: cluster.ReplicaMove{From: 2, To: 1}}))
+	require.True(t,
+		hasMoveEnded(clusterMap, cluster.Tablet{Members: peers[1:], Move: cluster.ReplicaMove{From: 2, To: 1}}))
 }
 
 func TestRaisingParitySlots(t *testing.T) {
@@ -163,7 +177,9 @@ func TestMajorityOfRootWitnessesOutlastsTheLargestRack(t *testing.T) {
 
 func newRackMapWithAmpleSpace(racks string) (*cluster.Map, []topology.Peer) {
 	clusterMap, peers := newRackMap(racks)
-	return clusterMap.PreviewNodes(cluster.ListNodeIDs(clusterMap.ListMetadataNodes()), func(node *cluster.Node) { node.MetadataSpace = tablet.SpaceAmple }), peers
+	return clusterMap.PreviewNodes(cluster.ListNodeIDs(clusterMap.ListMetadataNodes()), func(node *cluster.Node) {
+		node.MetadataSpace = tablet.SpaceAmple
+	}), peers
 }
 
 func TestTabletsGrowToTwelveVotersUnlessThatCostsRackTolerance(t *testing.T) {
@@ -213,7 +229,9 @@ func TestOnlyAnOperatorShrinksTwelveVoters(t *testing.T) {
 
 func TestVotersOfALostRackAreReplacedAndReturn(t *testing.T) {
 	intactMap, peers := newRackMapWithAmpleSpace("abcdabcdabcdbcd")
-	outageMap := intactMap.PreviewNodes([]topology.NodeID{1, 5, 9}, func(node *cluster.Node) { node.State = cluster.NodeLost })
+	outageMap := intactMap.PreviewNodes([]topology.NodeID{1, 5, 9}, func(node *cluster.Node) {
+		node.State = cluster.NodeLost
+	})
 	members := PlaceMembers(outageMap, peers[:12])
 	require.Len(t, members, 12)
 	require.Subset(t, members, peers[12:])
@@ -223,14 +241,19 @@ func TestVotersOfALostRackAreReplacedAndReturn(t *testing.T) {
 
 func TestShrinkingTabletKeepsAVoterThatIsDown(t *testing.T) {
 	clusterMap, peers := newRackMapWithAmpleSpace("abcdabcdabcd")
-	clusterMap = clusterMap.PreviewNodes([]topology.NodeID{1}, func(node *cluster.Node) { node.State = cluster.NodeDown })
+	clusterMap = clusterMap.PreviewNodes([]topology.NodeID{1}, func(node *cluster.Node) {
+		node.State = cluster.NodeDown
+	})
 	require.ElementsMatch(t, peers, PlaceMembers(clusterMap, peers))
-	require.ElementsMatch(t, peers[:9], PlaceMembers(clusterMap.PreviewNodes([]topology.NodeID{10, 11, 12}, cluster.NewDrainChange(false)), peers))
+	require.ElementsMatch(t, peers[:9],
+		PlaceMembers(clusterMap.PreviewNodes([]topology.NodeID{10, 11, 12}, cluster.NewDrainChange(false)), peers))
 }
 
 func TestTabletDoesNotGrowOntoAServerWithoutAmpleSpace(t *testing.T) {
 	clusterMap, peers := newRackMapWithAmpleSpace("abcdabcdabcd")
-	clusterMap = clusterMap.PreviewNodes([]topology.NodeID{12}, func(node *cluster.Node) { node.MetadataSpace = tablet.SpaceSufficient })
+	clusterMap = clusterMap.PreviewNodes([]topology.NodeID{12}, func(node *cluster.Node) {
+		node.MetadataSpace = tablet.SpaceSufficient
+	})
 	require.ElementsMatch(t, peers[:11], PlaceMembers(clusterMap, peers[:8]))
 	require.ElementsMatch(t, peers[:11], PlaceMembers(clusterMap, peers[:11]))
 	require.ElementsMatch(t, peers, PlaceMembers(clusterMap, peers))
@@ -243,7 +266,8 @@ func TestTabletDoesNotGrowOntoAnEmptyServerThatIsTooSmall(t *testing.T) {
 		for capacityBytes, expectedCount := range map[int64]int{tabletBytes / 2: 11, 2 * tabletBytes: 12} {
 			clusterMap, peers := newRackMapWithAmpleSpace("abcdabcdabcd")
 			clusterMap = clusterMap.ApplyDelta(cluster.Delta{Tablets: []cluster.Tablet{{Members: peers[:voterCount]}}})
-			clusterMap = clusterMap.PreviewNodes(cluster.ListNodeIDs(clusterMap.ListMetadataNodes()), func(node *cluster.Node) {
+			clusterMap = clusterMap.PreviewNodes(cluster.ListNodeIDs(
+				clusterMap.ListMetadataNodes()), func(node *cluster.Node) {
 				node.MetadataCapacityBytes = 10 * tabletBytes
 				if int(node.ID) <= voterCount {
 					node.MetadataBytes = tabletBytes
@@ -251,7 +275,8 @@ func TestTabletDoesNotGrowOntoAnEmptyServerThatIsTooSmall(t *testing.T) {
 					node.MetadataCapacityBytes = capacityBytes
 				}
 			})
-			require.Len(t, PlaceMembers(clusterMap, peers[:voterCount]), expectedCount, "capacity of %d bytes", capacityBytes)
+			require.Len(t, PlaceMembers(clusterMap, peers[:voterCount]), expectedCount, "capacity of %d bytes",
+				capacityBytes)
 		}
 	}
 }
@@ -264,8 +289,11 @@ func TestVoterPlacementSettlesAfterRandomChanges(t *testing.T) {
 		node.State, node.Intent, node.MetadataSpace = cluster.NodeUp, cluster.NodeIntent{}, tablet.SpaceAmple
 	}
 	changes := []func(*cluster.Node){
-		restoreNode, restoreNode, cluster.NewDrainChange(false), func(node *cluster.Node) { node.State = cluster.NodeLost }, func(node *cluster.Node) { node.State = cluster.NodeDown },
-		func(node *cluster.Node) { node.MetadataSpace = tablet.SpaceLow }, func(node *cluster.Node) { node.MetadataSpace = tablet.SpaceFull },
+		restoreNode, restoreNode, cluster.NewDrainChange(false),
+		func(node *cluster.Node) { node.State = cluster.NodeLost },
+		func(node *cluster.Node) { node.State = cluster.NodeDown },
+		func(node *cluster.Node) { node.MetadataSpace = tablet.SpaceLow },
+		func(node *cluster.Node) { node.MetadataSpace = tablet.SpaceFull },
 	}
 	for seed := range uint64(300) {
 		random := rand.New(rand.NewPCG(seed, 0))
@@ -277,7 +305,8 @@ func TestVoterPlacementSettlesAfterRandomChanges(t *testing.T) {
 		initial := PlaceMembers(intactMap, nil)
 		clusterMap, members := intactMap, initial
 		for range 20 {
-			clusterMap = clusterMap.PreviewNodes([]topology.NodeID{peers[random.IntN(len(peers))].ID}, changes[random.IntN(len(changes))])
+			clusterMap = clusterMap.PreviewNodes([]topology.NodeID{peers[random.IntN(len(peers))].ID},
+				changes[random.IntN(len(changes))])
 			previousCount := len(members)
 			members = PlaceMembers(clusterMap, members)
 			targetCount := getTargetVoterCount(clusterMap, clusterMap.ListMetadataNodes())

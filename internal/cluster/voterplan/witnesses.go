@@ -13,16 +13,18 @@ import (
 // maxRootWitnessCount bounds the calls of a recovery of the root.
 const maxRootWitnessCount = 31
 
-// ListRootWitnesses returns the nodes that a recovery of the root asks for their RootRecord. They are spread evenly over
-// the racks, so that a majority of them outlasts any one rack. Members of the root come last in their rack, since a recovery polls them anyway.
-// Nobody may modify the result.
+// ListRootWitnesses returns the nodes that a recovery of the root asks for their RootRecord. They are spread evenly
+// over the racks, so that a majority of them outlasts any one rack. Members of the root come last in their rack, since
+// a recovery polls them anyway. Nobody may modify the result.
 func ListRootWitnesses(current *cluster.Map) []topology.Peer {
 	type key struct {
 		rootMembers   string
 		minVoterCount int
 	}
 	rootMembers := fmt.Sprint(current.Tablets[metadata.RootTablet].Members)
-	return cluster.DeriveFromMembership(current, key{rootMembers, current.GetMinVoterCount()}, func() (witnesses []topology.Peer) {
+	return cluster.DeriveFromMembership(current, key{
+		rootMembers, current.GetMinVoterCount(),
+	}, func() (witnesses []topology.Peer) {
 		return selectRootWitnesses(current)
 	})
 }
@@ -30,15 +32,21 @@ func ListRootWitnesses(current *cluster.Map) []topology.Peer {
 func selectRootWitnesses(current *cluster.Map) (witnesses []topology.Peer) {
 	root := current.Tablets[metadata.RootTablet]
 	nodes := slices.Concat(
-		current.ListNodes(func(node cluster.Node) bool { return !node.State.NeedsRebuild() && !root.HasMember(node.ID) }),
-		current.ListNodes(func(node cluster.Node) bool { return !node.State.NeedsRebuild() && root.HasMember(node.ID) }),
+		current.ListNodes(func(node cluster.Node) bool {
+			return !node.State.NeedsRebuild() && !root.HasMember(node.ID)
+		}),
+		current.ListNodes(func(node cluster.Node) bool {
+			return !node.State.NeedsRebuild() && root.HasMember(node.ID)
+		}),
 	)
 	rackCounts, indexesInRack := map[string]int{}, map[topology.NodeID]int{}
 	for _, node := range nodes {
 		witnesses, indexesInRack[node.ID] = append(witnesses, node.GetPeer()), rackCounts[node.Rack]
 		rackCounts[node.Rack]++
 	}
-	slices.SortStableFunc(witnesses, func(a, b topology.Peer) int { return cmp.Compare(indexesInRack[a.ID], indexesInRack[b.ID]) })
+	slices.SortStableFunc(witnesses, func(a, b topology.Peer) int {
+		return cmp.Compare(indexesInRack[a.ID], indexesInRack[b.ID])
+	})
 	witnesses = witnesses[:min(len(witnesses), maxRootWitnessCount)]
 	// The end of the list is all from the largest rack, which must not hold half of it.
 	for count := len(witnesses); count >= current.GetMinVoterCount(); count-- {

@@ -29,9 +29,11 @@ func updateSettings(editor mapstore.Editor, change SettingsChange) error {
 	case next.Settings != change.Expected:
 		return errkind.Conflict.Errorf("another request has changed the settings")
 	case code != next.Settings.Code || settings.DefaultProfile != next.Settings.DefaultProfile:
-		return errkind.Invalid.Errorf("the data slot count, the parity basis and the initial profile are fixed when the cluster is created")
+		return errkind.Invalid.Errorf("the data slot count, the parity basis and the initial profile are fixed when " +
+			"the cluster is created")
 	case settings.TabletCount < next.Settings.TabletCount:
-		return errkind.Invalid.Errorf("the tablet count cannot fall from %d to %d", next.Settings.TabletCount, settings.TabletCount)
+		return errkind.Invalid.Errorf("the tablet count cannot fall from %d to %d", next.Settings.TabletCount,
+			settings.TabletCount)
 	}
 	if err := settings.Validate(); err != nil {
 		return err

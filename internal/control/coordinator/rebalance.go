@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	// minMoveLimit is the least number of volumes that may move at once. A cluster with more nodes may move one per node.
+	// minMoveLimit is the least number of volumes that may move at once. A cluster with more nodes may move one per
+	// node.
 	minMoveLimit = 16
 	// rebalanceIdleFactor is the pause after a pass, in multiples of its duration.
 	rebalanceIdleFactor = 2
@@ -35,7 +36,8 @@ const GetRebalanceProgress tablet.Method[metadata.Empty, RebalanceProgress] = "c
 type RebalanceProgress struct {
 	// StartedAt identifies the rebalance.
 	StartedAt time.Time
-	// Backlog holds the volumes that are moving, and those that the pass has planned. A pass stops at its limit of moves.
+	// Backlog holds the volumes that are moving, and those that the pass has planned. A pass stops at its limit of
+	// moves.
 	Backlog reporting.Backlog
 	// ObservedAt is the end of the pass.
 	ObservedAt time.Time
@@ -60,7 +62,8 @@ type RebalanceRequest struct {
 
 func setRebalance(editor mapstore.Editor, request RebalanceRequest) error {
 	next := editor.Config
-	if next.Rebalance = (cluster.Rebalance{IsStopped: true}); request.IsRunning {
+	next.Rebalance = (cluster.Rebalance{IsStopped: true})
+	if request.IsRunning {
 		next.Rebalance = cluster.Rebalance{StartedAt: editor.Transaction.GetTime(), Cohorts: request.Cohorts}
 	}
 	editor.PutConfig(next)

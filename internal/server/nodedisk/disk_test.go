@@ -79,16 +79,19 @@ func TestFormatAcceptsOnlyAnEmptyDisk(t *testing.T) {
 		files    map[string]string
 		expected error
 	}{
-		"missing directory":    {nil, nil},
-		"new file system":      {map[string]string{"lost+found/1": ""}, nil},
-		"released, no shards":  {map[string]string{"identity.json": releasedIdentity}, nil},
-		"released with shards": {map[string]string{"identity.json": releasedIdentity, shardFilePath: ""}, nodedisk.ErrNotEmpty},
-		"only shard files":     {map[string]string{shardFilePath: ""}, nodedisk.ErrNotEmpty},
-		"only replicas":        {map[string]string{"metadata/000001.sst": ""}, nodedisk.ErrNotEmpty},
-		"unrelated file":       {map[string]string{"notes.txt": ""}, nodedisk.ErrNotEmpty},
-		"later format":         {map[string]string{"shards/superblock-2-c1": ""}, errkind.Invalid},
+		"missing directory":   {nil, nil},
+		"new file system":     {map[string]string{"lost+found/1": ""}, nil},
+		"released, no shards": {map[string]string{"identity.json": releasedIdentity}, nil},
+		"released with shards": {
+			map[string]string{"identity.json": releasedIdentity, shardFilePath: ""}, nodedisk.ErrNotEmpty,
+		},
+		"only shard files": {map[string]string{shardFilePath: ""}, nodedisk.ErrNotEmpty},
+		"only replicas":    {map[string]string{"metadata/000001.sst": ""}, nodedisk.ErrNotEmpty},
+		"unrelated file":   {map[string]string{"notes.txt": ""}, nodedisk.ErrNotEmpty},
+		"later format":     {map[string]string{"shards/superblock-2-c1": ""}, errkind.Invalid},
 		"foreign superblock": {
-			map[string]string{"identity.json": releasedIdentity, "shards/" + foreignName: ""}, shardstore.ErrForeignSuperblock,
+			map[string]string{"identity.json": releasedIdentity, "shards/" + foreignName: ""},
+			shardstore.ErrForeignSuperblock,
 		},
 	} {
 		f := newFixture(t, test.files)
@@ -107,7 +110,8 @@ func TestStartRefusesUnknownFormats(t *testing.T) {
 }
 
 func TestUpgradeBindsOnlyShardsThatHaveAnIdentity(t *testing.T) {
-	require.ErrorIs(t, newFixture(t, map[string]string{shardFilePath: ""}).runNode(nil), shardstore.ErrMissingSuperblock)
+	require.ErrorIs(t, newFixture(t, map[string]string{shardFilePath: ""}).runNode(nil),
+		shardstore.ErrMissingSuperblock)
 
 	f := newFixture(t, map[string]string{"identity.json": releasedIdentity, shardFilePath: ""})
 	require.NoError(t, f.runNode(func(disk *nodedisk.Disk, _ *shardstore.Store) {
@@ -196,7 +200,8 @@ func TestPinnedFileSystemChangesNoFileOfALaterMount(t *testing.T) {
 	f.settings.Roles = []config.Role{config.RoleMetadata}
 	pinned, err := nodedisk.PinDirectory(vfs.Default, f.settings.Directory)
 	require.NoError(t, err)
-	disk, err := nodedisk.Open(nodedisk.FileSystems{Metadata: pinned, Shards: fileSystems.Shards}, f.settings, clusterID)
+	disk, err := nodedisk.Open(nodedisk.FileSystems{Metadata: pinned, Shards: fileSystems.Shards}, f.settings,
+		clusterID)
 	require.NoError(t, err)
 	defer disk.Close()
 	require.NoError(t, os.Rename(f.settings.Directory, f.settings.Directory+".hidden"))

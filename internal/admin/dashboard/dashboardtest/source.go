@@ -28,7 +28,12 @@ type Source struct {
 // NewSource returns a cluster of two cohorts. Its first rack is down, and a few other nodes are in each other state.
 func NewSource(nodeCount, rackCount int) *Source {
 	const cohortBytes = 20 << 50
-	source := &Source{Status: statusadmin.Status{LogicalBytes: 2 * cohortBytes, StoredBytes: 3 * cohortBytes, Outages: []string{}, Problems: []string{}, Warnings: []string{}}}
+	source := &Source{
+		Status: statusadmin.Status{
+			LogicalBytes: 2 * cohortBytes, StoredBytes: 3 * cohortBytes, Outages: []string{}, Problems: []string{},
+			Warnings: []string{},
+		},
+	}
 	source.Status.Health, source.Status.IsFaultToleranceKnown = statusadmin.HealthDegraded, true
 	source.Status.Unknowns, source.Status.DownRacks = []string{}, []string{"rack0"}
 	profile := erasure.Profile{DataCount: 6, ParityCount: 3}
@@ -38,7 +43,10 @@ func NewSource(nodeCount, rackCount int) *Source {
 		source.Cohorts = append(source.Cohorts, cohort)
 	}
 	for index := range nodeCount {
-		node := statusadmin.NodeStatus{Name: fmt.Sprint("node", index), Rack: fmt.Sprint("rack", index%rackCount), Cohort: source.Cohorts[index%2].Name, State: "up"}
+		node := statusadmin.NodeStatus{
+			Name: fmt.Sprint("node", index), Rack: fmt.Sprint("rack", index%rackCount),
+			Cohort: source.Cohorts[index%2].Name, State: "up",
+		}
 		node.CapacityBytes, node.FreeBytes = 20<<40, 5<<40
 		switch {
 		case index%rackCount == 0:

@@ -26,8 +26,8 @@ const (
 	maxRepairScale = 10
 	// maxSpaceFraction of a cohort's free space may go to more parity.
 	maxSpaceFraction = 0.9
-	// diskRepairRate is what a hard disk reads for repairs beside its clients, in bytes per second. It limits the repair
-	// of a rack, which keeps every disk of the cohort busy.
+	// diskRepairRate is what a hard disk reads for repairs beside its clients, in bytes per second. It limits the
+	// repair of a rack, which keeps every disk of the cohort busy.
 	diskRepairRate = 50e6
 )
 
@@ -55,7 +55,8 @@ type Cohort struct {
 	Imported       durability.Estimate `json:"imported_failure_rate"`
 	ImportedModels []string            `json:"imported_models"`
 	UsesImported   bool                `json:"uses_imported"`
-	// RepairSeconds is the repair delay plus the rebuild of one node. It is estimated from the repair cap if MeasuredRepairCount is 0.
+	// RepairSeconds is the repair delay plus the rebuild of one node. It is estimated from the repair cap if
+	// MeasuredRepairCount is 0.
 	RepairSeconds       float64 `json:"repair_seconds"`
 	MeasuredRepairCount int     `json:"measured_repair_count"`
 	TargetNines         float64 `json:"target_nines"`
@@ -74,7 +75,9 @@ func (cohort Cohort) GetEstimate() durability.Estimate {
 
 // GetWaveRequest returns the wave that follows the advice, if it recommends a change.
 func (cohort Cohort) GetWaveRequest() (request cluster.WaveRequest, isChange bool) {
-	return cluster.WaveRequest{Profile: cohort.Advice.Recommended, Cohorts: []string{cohort.Name}}, cohort.Advice.Recommended != cohort.Advice.Current
+	return cluster.WaveRequest{
+		Profile: cohort.Advice.Recommended, Cohorts: []string{cohort.Name},
+	}, cohort.Advice.Recommended != cohort.Advice.Current
 }
 
 // advisor holds what is known of one cohort.
@@ -112,8 +115,11 @@ func (observer *Observer) listCohorts(ctx context.Context, _ metadata.Empty) ([]
 				return nil, err
 			}
 			record.observeCohort(cohortNodes[name], clusterMap.GetPolicy(name).Profile, now)
-			nodes := slices.DeleteFunc(cohortNodes[name], func(node cluster.Node) bool { return node.State == cluster.NodeReplaced })
-			advisors = append(advisors, advisor{Map: clusterMap, name: name, nodes: nodes, usage: usage, record: record, imported: imported})
+			nodes := slices.DeleteFunc(cohortNodes[name], func(node cluster.Node) bool {
+				return node.State == cluster.NodeReplaced
+			})
+			advisors = append(advisors,
+				advisor{Map: clusterMap, name: name, nodes: nodes, usage: usage, record: record, imported: imported})
 		}
 		return advisors, nil
 	})
@@ -132,8 +138,11 @@ func (observer *Observer) listCohorts(ctx context.Context, _ metadata.Empty) ([]
 	return cohorts, nil
 }
 
-// adviseCohort excludes each recommended profile whose dry run does not fit. A dry run visits every volume, so the other profiles get none.
-func (a advisor) adviseCohort(now time.Time, previewWave func(cluster.WaveRequest) (wave.Progress, error)) (Cohort, error) {
+// adviseCohort excludes each recommended profile whose dry run does not fit. A dry run visits every volume, so the
+// other profiles get none.
+func (a advisor) adviseCohort(
+	now time.Time, previewWave func(cluster.WaveRequest) (wave.Progress, error),
+) (Cohort, error) {
 	for {
 		cohort := a.describeCohort(now)
 		request, isChange := cohort.GetWaveRequest()
@@ -143,7 +152,8 @@ func (a advisor) adviseCohort(now time.Time, previewWave func(cluster.WaveReques
 		preview, err := previewWave(request)
 		// The preview includes the running conversions of other cohorts.
 		if err != nil || !slices.ContainsFunc(preview.Shortfalls, func(shortfall reporting.SpaceShortfall) bool {
-			return shortfall.Node == "" || cohort.SharedLogicalBytes > 0 || slices.Contains(cohort.Nodes, shortfall.Node)
+			return shortfall.Node == "" || cohort.SharedLogicalBytes > 0 ||
+				slices.Contains(cohort.Nodes, shortfall.Node)
 		}) {
 			return cohort, err
 		}
@@ -154,16 +164,21 @@ func (a advisor) adviseCohort(now time.Time, previewWave func(cluster.WaveReques
 func (a advisor) describeCohort(now time.Time) Cohort {
 	today, policy, current := durability.GetDay(now), a.GetPolicy(a.name), a.getCurrentProfile()
 	cohort := Cohort{
-		Name: a.name, AgeDays: now.Sub(a.record.CreatedAt).Hours() / 24, Policy: policy.Profile, IsFrozen: policy.IsFrozen, CohortBytes: a.usage.Cohorts[a.name],
-		Own: durability.EstimateRate(a.record.getHistory(), today), Imported: durability.EstimateMixedRate(slices.Collect(maps.Values(a.imported)), today),
-		ImportedModels: append([]string{}, slices.Sorted(maps.Keys(a.imported))...), TargetNines: a.Settings.Advice.TargetNines,
-		RepairSeconds: a.estimateRepair(current).Seconds(), MeasuredRepairCount: len(a.listComparableRepairs()), IsPaused: a.IsCohortPaused(a.name),
+		Name: a.name, AgeDays: now.Sub(a.record.CreatedAt).Hours() / 24, Policy: policy.Profile,
+		IsFrozen: policy.IsFrozen, CohortBytes: a.usage.Cohorts[a.name],
+		Own:            durability.EstimateRate(a.record.getHistory(), today),
+		Imported:       durability.EstimateMixedRate(slices.Collect(maps.Values(a.imported)), today),
+		ImportedModels: append([]string{}, slices.Sorted(maps.Keys(a.imported))...),
+		TargetNines:    a.Settings.Advice.TargetNines,
+		RepairSeconds:  a.estimateRepair(current).Seconds(), MeasuredRepairCount: len(a.listComparableRepairs()),
+		IsPaused: a.IsCohortPaused(a.name),
 	}
 	if cohort.LogicalBytesByProfile == nil {
 		cohort.LogicalBytesByProfile = map[string]int64{}
 	}
 	for _, node := range a.nodes {
-		if cohort.Nodes = append(cohort.Nodes, node.Name); node.Intent.IsDraining {
+		cohort.Nodes = append(cohort.Nodes, node.Name)
+		if node.Intent.IsDraining {
 			cohort.DrainingNodeCount++
 		} else if node.State == cluster.NodeUp {
 			cohort.UpNodeCount++
@@ -174,8 +189,10 @@ func (a advisor) describeCohort(now time.Time) Cohort {
 	cohort.MaxRackLossRisk = a.getMaxRackLossRisk(current)
 	cohort.Advice = durability.RecommendProfile(durability.Request{
 		MaxRackLossRisk: cohort.MaxRackLossRisk, LogicalBytes: cohort.LogicalBytes,
-		Estimate: cohort.GetEstimate(), TargetNines: cohort.TargetNines, Current: current, Candidates: a.listCandidates(current),
-		HeldDays: now.Sub(a.record.StrengthenedAt).Hours() / 24, Obstacle: a.describeObstacle(cohort), EstimateWave: a.estimateWave,
+		Estimate: cohort.GetEstimate(), TargetNines: cohort.TargetNines, Current: current,
+		Candidates: a.listCandidates(current),
+		HeldDays:   now.Sub(a.record.StrengthenedAt).Hours() / 24, Obstacle: a.describeObstacle(cohort),
+		EstimateWave: a.estimateWave,
 	})
 	return cohort
 }
@@ -186,19 +203,23 @@ func (a advisor) getCurrentProfile() erasure.Profile {
 	if !policy.IsFrozen {
 		return policy.Profile
 	}
-	return slices.MinFunc(append(a.usage.Cohorts[a.name].ListProfiles(a.Settings.Code), policy.Profile), func(left, right erasure.Profile) int {
+	return slices.MinFunc(append(a.usage.Cohorts[a.name].ListProfiles(a.Settings.Code), policy.Profile), func(
+		left, right erasure.Profile,
+	) int {
 		return cmp.Or(cmp.Compare(left.ParityCount, right.ParityCount), cmp.Compare(right.DataCount, left.DataCount))
 	})
 }
 
 func (a advisor) describeObstacle(cohort Cohort) string {
 	switch {
-	case len(a.usage.UnrepairedNodes) > 0 || slices.ContainsFunc(a.nodes, func(node cluster.Node) bool { return node.State == cluster.NodeDown }):
+	case len(a.usage.UnrepairedNodes) > 0 ||
+		slices.ContainsFunc(a.nodes, func(node cluster.Node) bool { return node.State == cluster.NodeDown }):
 		return "a node is down or under repair"
 	case a.usage.RepairVolumeCount > 0:
 		return "some volumes await a repair or an audit"
 	case cohort.UsesImported && cohort.Own.IsSignificantlyAbove(cohort.Imported):
-		return fmt.Sprintf("the cohort's own disks fail significantly more often than the imported ones, with %d in %.0f disk-days", cohort.Own.FailureCount, cohort.Own.DiskDays)
+		return fmt.Sprintf("the cohort's own disks fail significantly more often than the imported ones, with %d in "+
+			"%.0f disk-days", cohort.Own.FailureCount, cohort.Own.DiskDays)
 	case a.usage.Cohorts[a.name].SharedLogicalBytes > 0:
 		return "some of its volumes have slots in another cohort, so a wave for this cohort alone would be blocked"
 	}
@@ -240,7 +261,9 @@ func (a advisor) getMaxRackLossRisk(current erasure.Profile) float64 {
 // newRackLoss returns nil if the cluster has too few racks for profile. If only the cohort has, its volumes use the
 // racks of other cohorts too.
 func (a advisor) newRackLoss(profile erasure.Profile) *durability.RackLoss {
-	nodes := slices.DeleteFunc(slices.Clone(a.nodes), func(node cluster.Node) bool { return !node.IsRemainingStorage() })
+	nodes := slices.DeleteFunc(slices.Clone(a.nodes), func(node cluster.Node) bool {
+		return !node.IsRemainingStorage()
+	})
 	if !cluster.IsRackTolerant(nodes, profile) {
 		nodes = a.ListNodes(cluster.Node.IsRemainingStorage)
 	}
@@ -264,7 +287,9 @@ func (a advisor) newRackLoss(profile erasure.Profile) *durability.RackLoss {
 
 // describeExclusion returns "" if the cohort has the nodes, racks and space to go from current to profile.
 func (a advisor) describeExclusion(current, profile erasure.Profile) string {
-	nodes := slices.DeleteFunc(slices.Clone(a.nodes), func(node cluster.Node) bool { return node.State.NeedsRebuild() || node.Intent.IsDraining })
+	nodes := slices.DeleteFunc(slices.Clone(a.nodes), func(node cluster.Node) bool {
+		return node.State.NeedsRebuild() || node.Intent.IsDraining
+	})
 	var freeBytes int64
 	for _, node := range nodes {
 		freeBytes += node.GetFreeBytes(shard.GrowthUse)
@@ -274,7 +299,8 @@ func (a advisor) describeExclusion(current, profile erasure.Profile) string {
 	canRepair := func(node cluster.Node) bool {
 		return node.IsUpStorage() && !node.Intent.IsDraining && a.HasCapacityForRow(node, profile, shard.RepairUse)
 	}
-	_, planErr := reconfig.PlanWave(a.Map, cluster.WaveRequest{Profile: profile, Cohorts: []string{a.name}}, time.Time{})
+	_, planErr := reconfig.PlanWave(a.Map, cluster.WaveRequest{Profile: profile, Cohorts: []string{a.name}},
+		time.Time{})
 	switch {
 	case profile.ParityCount > a.Settings.Code.ParitySlots:
 		return fmt.Sprintf("needs `restripe settings --parity-slots %d`", profile.ParityCount)
@@ -294,7 +320,9 @@ func (a advisor) describeExclusion(current, profile erasure.Profile) string {
 
 func (a advisor) listComparableRepairs() []repairSample {
 	readBytes := getRepairReadBytes(a.usage.Cohorts[a.name], len(a.nodes), a.record.Profile)
-	return slices.DeleteFunc(slices.Clone(a.record.Repairs), func(sample repairSample) bool { return sample.ReadBytes*maxRepairScale < readBytes })
+	return slices.DeleteFunc(slices.Clone(a.record.Repairs), func(sample repairSample) bool {
+		return sample.ReadBytes*maxRepairScale < readBytes
+	})
 }
 
 // estimateRepair returns the repair delay plus the rebuild of one node under profile.
@@ -306,7 +334,8 @@ func (a advisor) estimateRepair(profile erasure.Profile) time.Duration {
 // estimateRepairRate returns the bytes per second that the rebuild of one node reads: the mean rate of the measured
 // ones, and at most the repair cap of the cohort's other nodes.
 func (a advisor) estimateRepairRate() float64 {
-	bytesPerSecond := a.Settings.RepairCap * a.sumLinkBandwidths() * float64(max(1, len(a.nodes)-1)) / float64(len(a.nodes))
+	bytesPerSecond := a.Settings.RepairCap * a.sumLinkBandwidths() * float64(
+		max(1, len(a.nodes)-1)) / float64(len(a.nodes))
 	var measured repairSample
 	for _, sample := range a.listComparableRepairs() {
 		measured = repairSample{measured.Duration + sample.Duration, measured.ReadBytes + sample.ReadBytes}
@@ -322,7 +351,9 @@ func (a advisor) estimateWave(from, to erasure.Profile) time.Duration {
 	code := a.Settings.Code
 	bytesPerSlot := float64(a.usage.Cohorts[a.name].LogicalBytes) / float64(code.DataSlots)
 	cost := code.GetConversionCost(from, to, code.DataSlots)
-	nodes := slices.DeleteFunc(slices.Clone(a.nodes), func(node cluster.Node) bool { return !node.IsRemainingStorage() })
+	nodes := slices.DeleteFunc(slices.Clone(a.nodes), func(node cluster.Node) bool {
+		return !node.IsRemainingStorage()
+	})
 	demands := reporting.LinkDemands{}
 	for _, node := range nodes {
 		demands[node.ID] = reporting.LinkDemand{

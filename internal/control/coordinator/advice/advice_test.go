@@ -24,20 +24,27 @@ import (
 func newModelHistory(failurePercent, ageDays int) durability.History {
 	history := durability.History{}
 	for offset := range 90 {
-		history[durability.GetDay(observationStart)-durability.Day(ageDays+offset)] = durability.Sample{DiskDays: 36_500, FailureCount: failurePercent}
+		history[durability.GetDay(observationStart)-durability.Day(ageDays+offset)] = durability.Sample{
+			DiskDays: 36_500, FailureCount: failurePercent,
+		}
 	}
 	return history
 }
 
 // newTestAdvisor has a new cohort of 16 nodes with an imported failure rate of 1%. editNode changes its first node.
 func newTestAdvisor(profile erasure.Profile, editNode func(*cluster.Node)) advisor {
-	a := advisor{Map: &cluster.Map{Nodes: map[topology.NodeID]cluster.Node{}}, name: "c0", imported: ModelHistories{"A": newModelHistory(1, 1)}}
+	a := advisor{
+		Map: &cluster.Map{Nodes: map[topology.NodeID]cluster.Node{}}, name: "c0",
+		imported: ModelHistories{"A": newModelHistory(1, 1)},
+	}
 	a.Settings = metadata.NewDefaultSettings()
 	a.Settings.DefaultProfile = profile
 	for index := range 16 {
 		node := cluster.Node{State: cluster.NodeUp, NodeInfo: cluster.NodeInfo{
-			ID: topology.NodeID(index + 1), Name: fmt.Sprint("n", index), Address: fmt.Sprintf("host-%d:1", index), Rack: fmt.Sprint(index % 8), Cohort: a.name,
-			Roles: []config.Role{config.RoleStorage}, LinkBandwidth: 1 << 30, CapacityBytes: 1 << 40, FreeBytes: 1 << 39, RepairFreeBytes: 1 << 39,
+			ID: topology.NodeID(index + 1), Name: fmt.Sprint("n", index), Address: fmt.Sprintf("host-%d:1", index),
+			Rack: fmt.Sprint(index % 8), Cohort: a.name,
+			Roles: []config.Role{config.RoleStorage}, LinkBandwidth: 1 << 30, CapacityBytes: 1 << 40,
+			FreeBytes: 1 << 39, RepairFreeBytes: 1 << 39,
 		}}
 		if index == 0 && editNode != nil {
 			editNode(&node)
@@ -59,10 +66,13 @@ func TestAdviceKeepsProtectionOfEndangeredCohort(t *testing.T) {
 		"FullSpare":    {func(node *cluster.Node) { node.FreeBytes, node.RepairFreeBytes = 0, 0 }, nil, "6+3"},
 		"UnderRepair":  {nil, func(a *advisor) { a.usage.RepairVolumeCount = 1 }, "6+3"},
 		"OwnFailures": {nil, func(a *advisor) {
-			a.record.History.AddSample(durability.GetDay(observationStart), durability.Sample{DiskDays: 16, FailureCount: 6})
+			a.record.History.AddSample(durability.GetDay(observationStart),
+				durability.Sample{DiskDays: 16, FailureCount: 6})
 		}, "6+3"},
-		"WorseModelEndsEarlier":  {nil, func(a *advisor) { a.imported["B"] = newModelHistory(14, 93) }, "6+3"},
-		"BetterModelEndsEarlier": {nil, func(a *advisor) { a.imported = ModelHistories{"A": newModelHistory(5, 1), "B": newModelHistory(0, 93)} }, "6+3"},
+		"WorseModelEndsEarlier": {nil, func(a *advisor) { a.imported["B"] = newModelHistory(14, 93) }, "6+3"},
+		"BetterModelEndsEarlier": {nil, func(a *advisor) {
+			a.imported = ModelHistories{"A": newModelHistory(5, 1), "B": newModelHistory(0, 93)}
+		}, "6+3"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			a := newTestAdvisor(observedProfile, test.editNode)
@@ -104,9 +114,11 @@ func TestReplacementOfWorkingDiskIsNoFailure(t *testing.T) {
 		claimers      []topology.NodeID
 		expectedCount int
 	}{
-		"empty disk":                {cluster.Node{}, []topology.NodeID{2}, 1},
-		"drained first":             {cluster.Node{Intent: draining}, []topology.NodeID{2}, 0},
-		"failed during the drain":   {cluster.Node{Intent: draining, DownReason: cluster.DiskFailed}, []topology.NodeID{2}, 1},
+		"empty disk":    {cluster.Node{}, []topology.NodeID{2}, 1},
+		"drained first": {cluster.Node{Intent: draining}, []topology.NodeID{2}, 0},
+		"failed during the drain": {
+			cluster.Node{Intent: draining, DownReason: cluster.DiskFailed}, []topology.NodeID{2}, 1,
+		},
 		"unmounted once":            {cluster.Node{}, []topology.NodeID{2, 1}, 0},
 		"drained, back, then empty": {cluster.Node{Intent: draining}, []topology.NodeID{2, 1, 3}, 1},
 	} {
@@ -131,7 +143,8 @@ func newSiteAdvisor(profile erasure.Profile, rackCount int) advisor {
 	for index := range 798 {
 		node := template
 		node.ID, node.Address = topology.NodeID(index+1), fmt.Sprintf("host-%d:1", index)
-		node.Rack, node.FreeBytes, node.RepairFreeBytes, node.CapacityBytes = fmt.Sprint(index%rackCount), 8e12, 8e12, 28e12
+		node.Rack, node.FreeBytes, node.RepairFreeBytes, node.CapacityBytes = fmt.Sprint(
+			index%rackCount), 8e12, 8e12, 28e12
 		a.Nodes[node.ID], a.nodes = node, append(a.nodes, node)
 	}
 	a.usage.Cohorts = map[string]reporting.CohortBytes{a.name: {LogicalBytes: 12e15}}
@@ -147,8 +160,10 @@ func TestAdviceCountsTheLossOfARack(t *testing.T) {
 		maxRisk                float64
 		expected, reason       string
 	}{
-		"many racks":            {wide, 35, 4, 0, "12+3", "meets the target"},
-		"few racks":             {wide, 7, 3, 0, "6+3", "if the loss of a rack is to cost data with a probability of at most 1%"},
+		"many racks": {wide, 35, 4, 0, "12+3", "meets the target"},
+		"few racks": {
+			wide, 7, 3, 0, "6+3", "if the loss of a rack is to cost data with a probability of at most 1%",
+		},
 		"fourth parity":         {wide, 7, 4, 0, "12+4", "loss of a rack"},
 		"accepted risk":         {wide, 7, 4, 0.05, "12+3", "meets the target"},
 		"no merge in few racks": {observedProfile, 7, 3, 0, "6+3", "loss of a rack"},

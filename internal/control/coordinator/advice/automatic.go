@@ -33,13 +33,16 @@ func (observer *Observer) applyAdvice(ctx context.Context, clusterMap *cluster.M
 			return err
 		}
 	}
-	return errors.Join(observer.startAdvisedWaves(ctx, clusterMap), clock.Sleep(ctx, time.Duration(len(clusterMap.Nodes))*adviceIntervalPerNode))
+	return errors.Join(observer.startAdvisedWaves(ctx, clusterMap),
+		clock.Sleep(ctx, time.Duration(len(clusterMap.Nodes))*adviceIntervalPerNode))
 }
 
-// mayApplyAdvice is false if an administrator has cancelled the cohort's wave, or the latest wave has yet to convert it.
+// mayApplyAdvice is false if an administrator has cancelled the cohort's wave, or the latest wave has yet to convert
+// it.
 func (cohort Cohort) mayApplyAdvice(latest cluster.Wave) bool {
 	target, isSelected := latest.Targets[cohort.Name]
-	isConverting := latest.IsActive() && isSelected && cohort.LogicalBytesByProfile[target.String()] < cohort.LogicalBytes
+	isConverting := latest.IsActive() && isSelected &&
+		cohort.LogicalBytesByProfile[target.String()] < cohort.LogicalBytes
 	return !cohort.IsFrozen && !isConverting
 }
 
@@ -56,7 +59,8 @@ func (observer *Observer) startAdvisedWaves(ctx context.Context, clusterMap *clu
 		request.ExpectedWaveID = new(latest.ID)
 		started, startErr := observer.waves.StartWave(ctx, tablet.RequestID{}, request)
 		if err = errors.Join(err, startErr); startErr == nil {
-			slog.Info("applied advice", "cohort", cohort.Name, "profile", request.Profile, "reason", cohort.Advice.Reason)
+			slog.Info("applied advice", "cohort", cohort.Name, "profile", request.Profile, "reason",
+				cohort.Advice.Reason)
 			latest = started
 		}
 	}

@@ -109,14 +109,16 @@ func importHistories(editor mapstore.Editor, request ImportRequest) error {
 			stored[model].DropOldDays()
 		}
 		if len(stored) > maxImportedModels {
-			return errkind.Invalid.Errorf("cohort %s would have %d imported models, and the limit is %d: pass --replace", cohort, len(stored), maxImportedModels)
+			return errkind.Invalid.Errorf("cohort %s would have %d imported models, and the limit is %d: pass "+
+				"--replace", cohort, len(stored), maxImportedModels)
 		}
 		importTable.Put(editor.Transaction, []byte(cohort), stored)
 	}
 	return nil
 }
 
-// updateCohortRecords observes every cohort under the current map, and stores the records that are due or that change reports as changed.
+// updateCohortRecords observes every cohort under the current map, and stores the records that are due or that change
+// reports as changed.
 func (observer *Observer) updateCohortRecords(ctx context.Context, change func(*cohortRecord) bool) error {
 	return tablet.UpdateLocally(ctx, observer.root.Leader, cohortLockKey, func(transaction *tablet.Transaction) error {
 		loaded, err := observer.root.Store.LoadMap(transaction)
@@ -128,7 +130,8 @@ func (observer *Observer) updateCohortRecords(ctx context.Context, change func(*
 			if err != nil {
 				return err
 			}
-			if isDue := record.observeCohort(nodes, loaded.GetPolicy(cohort).Profile, transaction.GetTime()); change(&record) || isDue {
+			if isDue := record.observeCohort(nodes, loaded.GetPolicy(cohort).Profile,
+				transaction.GetTime()); change(&record) || isDue {
 				cohortTable.Put(transaction, []byte(cohort), record)
 			}
 		}
@@ -141,7 +144,8 @@ func (observer *Observer) observeCohorts(ctx context.Context, clusterMap *cluste
 	isRepairCheckDue := false
 	err := observer.updateCohortRecords(ctx, func(record *cohortRecord) bool {
 		lostAt := record.getLatestUnrepairedLoss()
-		isRepairCheckDue = isRepairCheckDue || !lostAt.IsZero() && time.Since(observer.repairsCheckedAt) > observer.root.GetTime().Sub(lostAt)/repairAgeFraction
+		isRepairCheckDue = isRepairCheckDue ||
+			!lostAt.IsZero() && time.Since(observer.repairsCheckedAt) > observer.root.GetTime().Sub(lostAt)/repairAgeFraction
 		return false
 	})
 	if err != nil || !isRepairCheckDue {

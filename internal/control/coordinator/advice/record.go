@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	// Disk-days are stored once per exposureInterval. Of a longer gap, in which the root had no leader, only twice that counts.
+	// Disk-days are stored once per exposureInterval. Of a longer gap, in which the root had no leader, only twice that
+	// counts.
 	exposureInterval = 10 * time.Minute
 	// A node that has not answered for failureTimeout counts as a failed disk, until it returns.
 	failureTimeout = 7 * 24 * time.Hour
@@ -32,7 +33,8 @@ type cohortRecord struct {
 	// Profile is the policy. StrengthenedAt is zero unless it has ever changed to a costlier profile.
 	Profile        erasure.Profile `cbor:"6,keyasint"`
 	StrengthenedAt time.Time       `cbor:"7,keyasint,omitzero"`
-	// PurgedFailures has the day of each failure in History whose node has left the map, because that node may still return.
+	// PurgedFailures has the day of each failure in History whose node has left the map, because that node may still
+	// return.
 	PurgedFailures map[topology.NodeID]durability.Day `cbor:"8,keyasint,omitempty"`
 }
 
@@ -65,8 +67,12 @@ func listCohortNodes(clusterMap *cluster.Map) map[string][]cluster.Node {
 
 // observeCohort brings the record up to now. It reports whether the record is due to be stored.
 func (record *cohortRecord) observeCohort(nodes []cluster.Node, profile erasure.Profile, now time.Time) (isDue bool) {
-	if isDue = record.CreatedAt.IsZero(); isDue {
-		*record = cohortRecord{CreatedAt: now, ObservedAt: now, History: durability.History{}, Outages: map[topology.NodeID]outage{}, Profile: profile}
+	isDue = record.CreatedAt.IsZero()
+	if isDue {
+		*record = cohortRecord{
+			CreatedAt: now, ObservedAt: now, History: durability.History{}, Outages: map[topology.NodeID]outage{},
+			Profile: profile,
+		}
 	}
 	if profile.GetOverhead() > record.Profile.GetOverhead() {
 		record.StrengthenedAt = now
@@ -79,7 +85,8 @@ func (record *cohortRecord) observeCohort(nodes []cluster.Node, profile erasure.
 		}
 	}
 	if elapsed > 0 {
-		record.History.AddSample(durability.GetDay(now), durability.Sample{DiskDays: float64(upCount) * min(elapsed, 2*exposureInterval).Hours() / 24})
+		record.History.AddSample(durability.GetDay(now),
+			durability.Sample{DiskDays: float64(upCount) * min(elapsed, 2*exposureInterval).Hours() / 24})
 	}
 	record.ObservedAt = now
 	hasChanged := record.updateOutages(nodes, now)
@@ -100,19 +107,25 @@ func (record *cohortRecord) updateOutages(nodes []cluster.Node, now time.Time) (
 		if !exists {
 			entry = outage{LostAt: now, Generation: node.GetGeneration()}
 		}
-		entry.IsFailure = entry.IsFailure || node.DownReason == cluster.DiskFailed || node.State == cluster.NodeReplaced ||
+		entry.IsFailure = entry.IsFailure || node.DownReason == cluster.DiskFailed ||
+			node.State == cluster.NodeReplaced ||
 			node.DownReason == cluster.NoAnswer && now.Sub(entry.LostAt) >= failureTimeout
 		record.Outages[node.ID] = entry
 	}
 	return record.updatePurgedFailures(nodes, absent) || !maps.Equal(previous, record.Outages)
 }
 
-// updatePurgedFailures adds the failures among purged to History, and withdraws those of the nodes that have returned with their data.
-func (record *cohortRecord) updatePurgedFailures(nodes []cluster.Node, purged map[topology.NodeID]outage) (hasWithdrawn bool) {
+// updatePurgedFailures adds the failures among purged to History, and withdraws those of the nodes that have returned
+// with their data.
+func (record *cohortRecord) updatePurgedFailures(
+	nodes []cluster.Node, purged map[topology.NodeID]outage,
+) (hasWithdrawn bool) {
 	if record.PurgedFailures == nil {
 		record.PurgedFailures = map[topology.NodeID]durability.Day{}
 	}
-	maps.DeleteFunc(record.PurgedFailures, func(_ topology.NodeID, day durability.Day) bool { return record.History[day].FailureCount == 0 })
+	maps.DeleteFunc(record.PurgedFailures, func(_ topology.NodeID, day durability.Day) bool {
+		return record.History[day].FailureCount == 0
+	})
 	for _, node := range nodes {
 		if day, exists := record.PurgedFailures[node.ID]; exists && node.State == cluster.NodeUp {
 			record.History.AddSample(day, durability.Sample{FailureCount: -1})
@@ -155,7 +168,9 @@ func (record *cohortRecord) getLatestUnrepairedLoss() (lostAt time.Time) {
 }
 
 // finishRepairs ends the repair of the nodes that are lost or replaced in clusterMap and have no shard left in usage.
-func (record *cohortRecord) finishRepairs(clusterMap *cluster.Map, usage reporting.CohortUsage, now time.Time) (hasChanged bool) {
+func (record *cohortRecord) finishRepairs(
+	clusterMap *cluster.Map, usage reporting.CohortUsage, now time.Time,
+) (hasChanged bool) {
 	for id, entry := range record.Outages {
 		node := clusterMap.Nodes[id]
 		if entry.IsRepaired || !node.State.NeedsRebuild() || usage.UnrepairedNodes[id] {
@@ -163,7 +178,8 @@ func (record *cohortRecord) finishRepairs(clusterMap *cluster.Map, usage reporti
 		}
 		entry.IsRepaired, hasChanged = true, true
 		record.Outages[id] = entry
-		if readBytes := getRepairReadBytes(usage.Cohorts[node.Cohort], clusterMap.CountCohortNodes()[node.Cohort], record.Profile); readBytes > 0 {
+		if readBytes := getRepairReadBytes(usage.Cohorts[node.Cohort], clusterMap.CountCohortNodes()[node.Cohort],
+			record.Profile); readBytes > 0 {
 			record.Repairs = append(record.Repairs, repairSample{now.Sub(entry.LostAt), readBytes})
 			record.Repairs = record.Repairs[max(0, len(record.Repairs)-maxRepairCount):]
 		}

@@ -22,10 +22,18 @@ var (
 )
 
 func TestOnlyDiskFailuresAreCounted(t *testing.T) {
-	up, down := &cluster.Node{State: cluster.NodeUp}, &cluster.Node{State: cluster.NodeDown, DownReason: cluster.NoAnswer}
-	lost, replaced := &cluster.Node{State: cluster.NodeLost, DownReason: cluster.NoAnswer}, &cluster.Node{State: cluster.NodeReplaced}
-	failed, unlinked := &cluster.Node{State: cluster.NodeLost, DownReason: cluster.DiskFailed}, &cluster.Node{State: cluster.NodeLost, DownReason: cluster.BrokenLink}
-	drained := &cluster.Node{State: cluster.NodeLost, DownReason: cluster.NoAnswer, Intent: cluster.NodeIntent{IsDraining: true}}
+	up, down := &cluster.Node{State: cluster.NodeUp}, &cluster.Node{
+		State: cluster.NodeDown, DownReason: cluster.NoAnswer,
+	}
+	lost, replaced := &cluster.Node{
+		State: cluster.NodeLost, DownReason: cluster.NoAnswer,
+	}, &cluster.Node{State: cluster.NodeReplaced}
+	failed, unlinked := &cluster.Node{
+		State: cluster.NodeLost, DownReason: cluster.DiskFailed,
+	}, &cluster.Node{State: cluster.NodeLost, DownReason: cluster.BrokenLink}
+	drained := &cluster.Node{
+		State: cluster.NodeLost, DownReason: cluster.NoAnswer, Intent: cluster.NodeIntent{IsDraining: true},
+	}
 	removed := &cluster.Node{State: cluster.NodeReplaced, Intent: cluster.NodeIntent{IsRemoved: true}}
 	removedAfterReturn := &cluster.Node{State: cluster.NodeReplaced, Epoch: 1, Intent: removed.Intent}
 	// The states are 4 days apart, and nil means that the node has left the map.
@@ -80,7 +88,11 @@ func removeTestNode(f roottest.Fixture, node cluster.Node) cluster.Node {
 		Expected: map[topology.NodeID]cluster.NodeIntent{node.ID: node.Intent},
 		Next:     map[topology.NodeID]cluster.NodeIntent{node.ID: {IsRemoved: true}},
 	}
-	return f.MustEditMap(func(editor mapstore.Editor) error { return membership.ApplyIntents(editor, request) }).Nodes[node.ID]
+	return f.MustEditMap(func(
+		editor mapstore.Editor,
+	) error {
+		return membership.ApplyIntents(editor, request)
+	}).Nodes[node.ID]
 }
 
 func TestRemovalBeforeTheRepairDelayCountsDeadNodes(t *testing.T) {

@@ -54,8 +54,8 @@ const (
 
 // Methods of the root tablet that describe the cluster. Their request is the maxAge of monitor.RunNodeCheck.
 const (
-	// GetReport also asks all tablets. Unlike a new client, the coordinator knows their leaders and has connections to them.
-	// It is exact, and fails if any tablet is unavailable.
+	// GetReport also asks all tablets. Unlike a new client, the coordinator knows their leaders and has connections to
+	// them. It is exact, and fails if any tablet is unavailable.
 	GetReport tablet.Method[time.Duration, Report] = "coordinator.GetReport"
 )
 
@@ -71,7 +71,8 @@ type Report struct {
 	UnresponsiveNodes []topology.NodeID
 	// RestartedNodes have answered with a new epoch that the map does not have yet.
 	RestartedNodes []topology.NodeID
-	// Summary lacks the volumes of StaleTablets. Totals has their last known figures, and the current ones of the others.
+	// Summary lacks the volumes of StaleTablets. Totals has their last known figures, and the current ones of the
+	// others.
 	Summary reporting.Summary
 	Totals  Totals
 	// StaleTablets are in the order of their IDs.
@@ -83,7 +84,8 @@ type Report struct {
 	Memberships []replicaset.Membership
 	// SweepFailures holds the error of each node whose latest sweep has failed.
 	SweepFailures map[topology.NodeID]string
-	// ClockSkews holds how far each wall clock is ahead of the cluster time, unless the difference is within clock.MaxSkew.
+	// ClockSkews holds how far each wall clock is ahead of the cluster time, unless the difference is within
+	// clock.MaxSkew.
 	ClockSkews map[topology.NodeID]time.Duration
 	// Disks holds each ProbeReply.Disk that is not zero.
 	Disks map[topology.NodeID]liveness.DiskReport
@@ -113,7 +115,9 @@ type Reporter struct {
 }
 
 // NewReporter returns the reporter of root's term.
-func NewReporter(root mapstore.Root, monitor *liveness.Monitor, sweeps *sweep.Scheduler, ledger *rootlineage.Ledger) *Reporter {
+func NewReporter(
+	root mapstore.Root, monitor *liveness.Monitor, sweeps *sweep.Scheduler, ledger *rootlineage.Ledger,
+) *Reporter {
 	return &Reporter{root: root, monitor: monitor, sweeper: sweeps, ledger: ledger, totals: newTotalsCache(root.Leader)}
 }
 
@@ -146,11 +150,12 @@ func (r *Reporter) getStatusReport(ctx context.Context, maxAge time.Duration) (R
 
 // needsBoundedReport is true if the slowest node or leader is likely to delay an exact report.
 func needsBoundedReport(clusterMap *cluster.Map) bool {
-	return liveness.HasDelegates(clusterMap) && len(clusterMap.Nodes)*clusterMap.Settings.TabletCount > maxExactReportSize
+	return liveness.HasDelegates(clusterMap) &&
+		len(clusterMap.Nodes)*clusterMap.Settings.TabletCount > maxExactReportSize
 }
 
-// getExactReport records the verdicts of a fresh round, and then has each tablet refresh its index under the resulting map.
-// With mayOmitTablets, an unavailable or late tablet is no error.
+// getExactReport records the verdicts of a fresh round, and then has each tablet refresh its index under the resulting
+// map. With mayOmitTablets, an unavailable or late tablet is no error.
 func (r *Reporter) getExactReport(ctx context.Context, maxAge time.Duration, mayOmitTablets bool) (Report, error) {
 	check, err := r.monitor.RunNodeCheck(ctx, maxAge)
 	if err != nil {
@@ -282,13 +287,14 @@ func (r *Reporter) collectTabletReports(
 	}
 	report.Summary = reporting.SumReports(currentReports)
 	report.SweepFailures, report.ClockSkews = r.sweeper.ListFailures(clusterMap), r.monitor.ListClockSkews(clusterMap)
-	report.CertificateFailures, report.Disks = r.monitor.ListCertificateFailures(clusterMap), r.monitor.ListDiskReports(clusterMap)
+	report.CertificateFailures, report.Disks = r.monitor.ListCertificateFailures(clusterMap),
+		r.monitor.ListDiskReports(clusterMap)
 	report.MasterKeyFailures = r.monitor.ListMasterKeyFailures(clusterMap)
 	return report, nil
 }
 
-// completeReport replaces report by later ones while its summary is outdated, or a new leader awaits a voter that is up.
-// Both last only for some round trips. It returns the latest report if ctx ends or fetchReport fails.
+// completeReport replaces report by later ones while its summary is outdated, or a new leader awaits a voter that is
+// up. Both last only for some round trips. It returns the latest report if ctx ends or fetchReport fails.
 func completeReport(
 	ctx context.Context, clusterMap *cluster.Map, report reporting.TabletReport,
 	fetchReport func() (reporting.TabletReport, error),
@@ -332,8 +338,9 @@ func (r *Reporter) addStaleTablet(report *Report, stale StaleTablet) error {
 	return err
 }
 
-// addLineageRefusals reports the nodes that are up and know a token which the root lacks. Their files need no quarantine, because
-// they refuse every call that this root has confirmed. The lineage is read after the replies, so it is not stale.
+// addLineageRefusals reports the nodes that are up and know a token which the root lacks. Their files need no
+// quarantine, because they refuse every call that this root has confirmed. The lineage is read after the replies, so it
+// is not stale.
 func (r *Reporter) addLineageRefusals(ctx context.Context, clusterMap *cluster.Map, report *Report) error {
 	heads := r.monitor.ListLineageHeads(clusterMap)
 	lineage, err := tablet.View(ctx, r.root.Leader, r.ledger.ReadRootLineage)
@@ -342,7 +349,8 @@ func (r *Reporter) addLineageRefusals(ctx context.Context, clusterMap *cluster.M
 	}
 	maps.DeleteFunc(heads, func(_ string, head storage.Lineage) bool { return lineage.Extends(head) })
 	if len(heads) > 0 {
-		report.TabletFailures[r.root.Leader.GetID()] = fmt.Sprintf("the root lacks a change of its members, and is refused by %s, such as %s",
+		report.TabletFailures[r.root.Leader.GetID()] = fmt.Sprintf("the root lacks a change of its members, and is "+
+			"refused by %s, such as %s",
 			english.Plural(len(heads), "storage node", ""), slices.Min(slices.Collect(maps.Keys(heads))))
 	}
 	return nil

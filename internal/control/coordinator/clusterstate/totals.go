@@ -19,7 +19,8 @@ const totalsTable table.Table[observedTotals] = '5'
 const (
 	totalsLockKey       = "totals"
 	totalsStoreInterval = time.Second
-	// unchangedTotalsInterval is how often unchanged totals are stored. A new leader overstates their age by at most that.
+	// unchangedTotalsInterval is how often unchanged totals are stored. A new leader overstates their age by at most
+	// that.
 	unchangedTotalsInterval = time.Minute
 )
 

@@ -127,7 +127,8 @@ func HandleAsDelegate[Request, Response any](
 	})
 }
 
-// ListOtherServers returns the metadata servers that are responsive, except this one: those that are up, and then the excluded ones.
+// ListOtherServers returns the metadata servers that are responsive, except this one: those that are up, and then the
+// excluded ones.
 func (m *Monitor) ListOtherServers(clusterMap *cluster.Map) []topology.Peer {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

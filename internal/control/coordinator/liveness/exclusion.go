@@ -21,32 +21,44 @@ const (
 // maxExcludedFraction keeps the exclusion of a rack to one in this many nodes.
 const maxExcludedFraction = 5
 
-// planExclusion returns the nodes that count as down for links. Beside a failed rack it selects only nodes of that rack,
-// because the repairs need all other nodes as sources. Neither the failure nor the exclusion of emptyNodes costs a source.
-func planExclusion(clusterMap *cluster.Map, reachable []cluster.Node, links []link, previous []topology.NodeID, emptyNodes ...topology.NodeID) []topology.NodeID {
+// planExclusion returns the nodes that count as down for links. Beside a failed rack it selects only nodes of that
+// rack, because the repairs need all other nodes as sources. Neither the failure nor the exclusion of emptyNodes costs
+// a source.
+func planExclusion(
+	clusterMap *cluster.Map, reachable []cluster.Node, links []link, previous []topology.NodeID,
+	emptyNodes ...topology.NodeID,
+) []topology.NodeID {
 	limitWithoutFailures := getExclusionLimit(clusterMap, reachable, slices.Collect(maps.Keys(clusterMap.Nodes))...)
 	excluded := selectExcludedNodes(clusterMap.Nodes, links, previous, limitWithoutFailures)
 	if !slices.ContainsFunc(excluded, func(id topology.NodeID) bool { return !slices.Contains(emptyNodes, id) }) {
 		return excluded
 	}
-	excluded = selectExcludedNodes(clusterMap.Nodes, links, previous, getExclusionLimit(clusterMap, reachable, emptyNodes...))
+	excluded = selectExcludedNodes(clusterMap.Nodes, links, previous,
+		getExclusionLimit(clusterMap, reachable, emptyNodes...))
 	for rack, failedCount := range countFailedNodesByRack(clusterMap, reachable, emptyNodes) {
-		rackSize := len(clusterMap.ListNodes(func(node cluster.Node) bool { return node.Rack == rack && mayHoldShards(node) }))
+		rackSize := len(clusterMap.ListNodes(func(node cluster.Node) bool {
+			return node.Rack == rack && mayHoldShards(node)
+		}))
 		if failedCount >= clusterMap.GetMinParityCount() && 2*failedCount > rackSize {
-			excluded = slices.DeleteFunc(excluded, func(id topology.NodeID) bool { return clusterMap.Nodes[id].Rack != rack })
+			excluded = slices.DeleteFunc(excluded, func(id topology.NodeID) bool {
+				return clusterMap.Nodes[id].Rack != rack
+			})
 		}
 	}
 	return excluded
 }
 
-// updateEmptyNodes asks the tablets only while a node is not up and a link is suspect. A failure keeps the previous list.
+// updateEmptyNodes asks the tablets only while a node is not up and a link is suspect. A failure keeps the previous
+// list.
 func (m *Monitor) updateEmptyNodes(ctx context.Context, clusterMap *cluster.Map) error {
 	m.mutex.Lock()
 	hasSuspectLinks := len(m.links) > 0
 	m.mutex.Unlock()
 	var emptyNodes []topology.NodeID
 	nodes := clusterMap.ListNodes(mayHoldShards)
-	if hasSuspectLinks && slices.ContainsFunc(nodes, func(node cluster.Node) bool { return node.State != cluster.NodeUp }) {
+	if hasSuspectLinks && slices.ContainsFunc(nodes, func(node cluster.Node) bool {
+		return node.State != cluster.NodeUp
+	}) {
 		ctx, cancel := context.WithTimeout(ctx, emptyNodeTimeout)
 		defer cancel()
 		usage, err := reporting.CollectNodeUsage(ctx, m.root.Client, clusterMap)
@@ -70,7 +82,9 @@ func mayHoldShards(node cluster.Node) bool {
 }
 
 // countFailedNodesByRack counts the storage nodes that are neither among reachable nor ignored.
-func countFailedNodesByRack(clusterMap *cluster.Map, reachable []cluster.Node, ignored []topology.NodeID) map[string]int {
+func countFailedNodesByRack(
+	clusterMap *cluster.Map, reachable []cluster.Node, ignored []topology.NodeID,
+) map[string]int {
 	isReachable, failedCounts := map[topology.NodeID]bool{}, map[string]int{}
 	for _, id := range ignored {
 		isReachable[id] = true
@@ -93,7 +107,8 @@ func getExclusionLimit(clusterMap *cluster.Map, reachable []cluster.Node, ignore
 	rackSizes, maxRackSize := map[string]int{}, 0
 	for _, node := range reachable {
 		rackSizes[node.Rack]++
-		if maxRackSize = max(maxRackSize, rackSizes[node.Rack]); node.HasRole(config.RoleStorage) && node.Intent == (cluster.NodeIntent{}) {
+		maxRackSize = max(maxRackSize, rackSizes[node.Rack])
+		if node.HasRole(config.RoleStorage) && node.Intent == (cluster.NodeIntent{}) {
 			storageNodes = append(storageNodes, node.ID)
 		}
 	}
@@ -107,7 +122,9 @@ func getExclusionLimit(clusterMap *cluster.Map, reachable []cluster.Node, ignore
 
 // selectExcludedNodes returns at most limit nodes, which include one end of each of links if it finds such a set.
 // Otherwise the fault is not that of a few nodes, so it adds none to those of previous that still have a broken link.
-func selectExcludedNodes(nodes map[topology.NodeID]cluster.Node, links []link, previous []topology.NodeID, limit int) []topology.NodeID {
+func selectExcludedNodes(
+	nodes map[topology.NodeID]cluster.Node, links []link, previous []topology.NodeID, limit int,
+) []topology.NodeID {
 	if cover := selectVertexCover(links, previous, limit+1); len(cover) <= limit {
 		return cover
 	}
@@ -119,13 +136,18 @@ func selectExcludedNodes(nodes map[topology.NodeID]cluster.Node, links []link, p
 	callerIDs, calleeIDs := slices.Collect(maps.Keys(callers)), slices.Collect(maps.Keys(callees))
 	ends := slices.Compact(slices.Sorted(slices.Values(slices.Concat(callerIDs, calleeIDs))))
 	covers := [][]topology.NodeID{callerIDs, calleeIDs}
-	for _, rack := range slices.Sorted(slices.Values([]string{nodes[links[0].caller].Rack, nodes[links[0].callee].Rack})) {
+	for _, rack := range slices.Sorted(slices.Values([]string{
+		nodes[links[0].caller].Rack, nodes[links[0].callee].Rack,
+	})) {
 		isOutside := func(id topology.NodeID) bool { return nodes[id].Rack != rack }
-		if !slices.ContainsFunc(links, func(broken link) bool { return isOutside(broken.caller) && isOutside(broken.callee) }) {
+		if !slices.ContainsFunc(links, func(broken link) bool {
+			return isOutside(broken.caller) && isOutside(broken.callee)
+		}) {
 			covers = append(covers, slices.DeleteFunc(slices.Clone(ends), isOutside))
 		}
 	}
-	if index := slices.IndexFunc(covers, func(cover []topology.NodeID) bool { return len(cover) <= limit }); index >= 0 {
+	if index := slices.IndexFunc(covers,
+		func(cover []topology.NodeID) bool { return len(cover) <= limit }); index >= 0 {
 		return covers[index]
 	}
 	kept := slices.DeleteFunc(ends, func(id topology.NodeID) bool { return !slices.Contains(previous, id) })
@@ -148,10 +170,13 @@ func selectVertexCover(links []link, previousCover []topology.NodeID, maxCount i
 			callerCounts[broken.caller]++
 		}
 		selected := slices.MaxFunc(slices.Sorted(maps.Keys(linkCounts)), func(a, b topology.NodeID) int {
-			return cmp.Or(cmp.Compare(linkCounts[a], linkCounts[b]), cmp.Compare(previousRanks[a], previousRanks[b]), cmp.Compare(callerCounts[a], callerCounts[b]))
+			return cmp.Or(cmp.Compare(linkCounts[a], linkCounts[b]), cmp.Compare(previousRanks[a], previousRanks[b]),
+				cmp.Compare(callerCounts[a], callerCounts[b]))
 		})
 		cover = append(cover, selected)
-		uncovered = slices.DeleteFunc(uncovered, func(broken link) bool { return broken.caller == selected || broken.callee == selected })
+		uncovered = slices.DeleteFunc(uncovered, func(broken link) bool {
+			return broken.caller == selected || broken.callee == selected
+		})
 	}
 	return cover
 }

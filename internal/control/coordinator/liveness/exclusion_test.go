@@ -22,7 +22,9 @@ import (
 )
 
 func TestExclusionLeavesEnoughNodesInServiceForAWrite(t *testing.T) {
-	clusterMap, nodes := &cluster.Map{Config: cluster.Config{Settings: metadata.NewDefaultSettings()}}, make([]cluster.Node, 12)
+	clusterMap, nodes := &cluster.Map{
+		Config: cluster.Config{Settings: metadata.NewDefaultSettings()},
+	}, make([]cluster.Node, 12)
 	for index := range nodes {
 		nodes[index].Roles = []config.Role{config.RoleStorage}
 	}
@@ -45,11 +47,15 @@ func TestExclusionAddsNoFailureToALostRack(t *testing.T) {
 		delta := cluster.Delta{Version: 1, Config: &cluster.Config{Settings: metadata.NewDefaultSettings()}}
 		for rack, size := range test.rackSizes {
 			for range size {
-				info := cluster.NodeInfo{ID: topology.NodeID(len(delta.Nodes) + 1), Rack: strconv.Itoa(rack), Roles: []config.Role{config.RoleStorage}}
+				info := cluster.NodeInfo{
+					ID: topology.NodeID(len(delta.Nodes) + 1), Rack: strconv.Itoa(rack),
+					Roles: []config.Role{config.RoleStorage},
+				}
 				delta.Nodes = append(delta.Nodes, cluster.Node{NodeInfo: info, State: cluster.NodeUp})
 			}
 		}
-		excluded := planExclusion((&cluster.Map{}).ApplyDelta(delta), delta.Nodes[test.lostCount:], []link{{20, topology.NodeID(len(delta.Nodes))}}, nil)
+		excluded := planExclusion((&cluster.Map{}).ApplyDelta(delta), delta.Nodes[test.lostCount:],
+			[]link{{20, topology.NodeID(len(delta.Nodes))}}, nil)
 		require.Len(t, excluded, test.expectedCount, name)
 	}
 }
@@ -57,11 +63,14 @@ func TestExclusionAddsNoFailureToALostRack(t *testing.T) {
 func TestNodesWithoutShardsDoNotCountTowardsTheExclusionLimit(t *testing.T) {
 	delta := cluster.Delta{Version: 1, Config: &cluster.Config{Settings: metadata.NewDefaultSettings()}}
 	for index := range 21 {
-		info := cluster.NodeInfo{ID: topology.NodeID(index + 1), Rack: strconv.Itoa(index / 3), Roles: []config.Role{config.RoleStorage}}
+		info := cluster.NodeInfo{
+			ID: topology.NodeID(index + 1), Rack: strconv.Itoa(index / 3), Roles: []config.Role{config.RoleStorage},
+		}
 		delta.Nodes = append(delta.Nodes, cluster.Node{NodeInfo: info, State: cluster.NodeUp})
 	}
 	planBesideLostRack := func(emptyNodes ...topology.NodeID) []topology.NodeID {
-		return planExclusion((&cluster.Map{}).ApplyDelta(delta), delta.Nodes[3:], []link{{5, 21}, {9, 21}}, nil, emptyNodes...)
+		return planExclusion((&cluster.Map{}).ApplyDelta(delta), delta.Nodes[3:], []link{{5, 21}, {9, 21}}, nil,
+			emptyNodes...)
 	}
 	require.Empty(t, planBesideLostRack())
 	require.Equal(t, []topology.NodeID{21}, planBesideLostRack(1, 2, 3), "the rack has been repaired")
@@ -88,9 +97,13 @@ func TestSelectVertexCover(t *testing.T) {
 		"tie keeps the previous cover": {[]link{{1, 2}}, nodes{2}, nodes{2}},
 		"one callee of three callers":  {listLinks(nodes{1, 2, 3}, nodes{4}), nodes{1}, nodes{4}},
 		"three nodes that cannot dial": {listLinks(nodes{5, 6, 7}, nodes{1, 2, 3, 4}), nil, nodes{5, 6, 7}},
-		"two racks":                    {append(listLinks(nodes{1, 3, 5}, nodes{2, 4, 6}), listLinks(nodes{2, 4, 6}, nodes{1, 3, 5})...), nil, nodes{1, 3, 5}},
+		"two racks": {
+			append(listLinks(nodes{1, 3, 5}, nodes{2, 4, 6}), listLinks(nodes{2, 4, 6}, nodes{1, 3, 5})...), nil,
+			nodes{1, 3, 5},
+		},
 	} {
-		require.ElementsMatch(t, testCase.expectedCover, selectVertexCover(testCase.links, testCase.previousCover, len(testCase.links)), name)
+		require.ElementsMatch(t, testCase.expectedCover,
+			selectVertexCover(testCase.links, testCase.previousCover, len(testCase.links)), name)
 	}
 }
 
@@ -115,23 +128,35 @@ func TestExclusionIsBounded(t *testing.T) {
 		links                           []link
 		previous, expected              nodes
 	}{
-		"all links of 18 nodes":         {18, 6, 0, listLinks(listNodeIDs(1, 9, 1), listNodeIDs(10, 18, 1)), nil, nil},
-		"earlier exclusions stay":       {18, 6, 0, listLinks(listNodeIDs(2, 9, 1), listNodeIDs(10, 18, 1)), nodes{1, 12}, nodes{12}},
-		"three nodes that cannot dial":  {18, 6, 0, []link{{1, 4}, {2, 4}, {3, 4}, {1, 5}, {2, 6}, {3, 7}}, nil, nodes{1, 2, 3}},
+		"all links of 18 nodes": {18, 6, 0, listLinks(listNodeIDs(1, 9, 1), listNodeIDs(10, 18, 1)), nil, nil},
+		"earlier exclusions stay": {
+			18, 6, 0, listLinks(listNodeIDs(2, 9, 1), listNodeIDs(10, 18, 1)), nodes{1, 12}, nodes{12},
+		},
+		"three nodes that cannot dial": {
+			18, 6, 0, []link{{1, 4}, {2, 4}, {3, 4}, {1, 5}, {2, 6}, {3, 7}}, nil, nodes{1, 2, 3},
+		},
 		"9 nodes have none to spare":    {9, 3, 0, []link{{1, 2}}, nil, nil},
 		"nor have 9 of 18":              {18, 6, 9, []link{{1, 2}}, nodes{1}, nil},
 		"10 nodes have one to spare":    {10, 5, 0, []link{{1, 2}}, nil, nodes{1}},
 		"8 failed nodes leave none":     {18, 6, 8, []link{{1, 2}}, nil, nil},
 		"two racks of 33":               {3993, 33, 0, listLinks(firstRack, secondRack), nil, firstRack},
 		"a rack that is partly cut off": {3993, 33, 0, partialRackCut, nil, firstRack},
-		"200 nodes in all racks":        {3993, 33, 0, listLinks(listNodeIDs(1, 200, 1), listNodeIDs(201, 400, 1)), nil, nil},
+		"200 nodes in all racks": {
+			3993, 33, 0, listLinks(listNodeIDs(1, 200, 1), listNodeIDs(201, 400, 1)), nil, nil,
+		},
 	} {
-		clusterMap := &cluster.Map{Config: cluster.Config{Settings: metadata.NewDefaultSettings()}, Nodes: map[topology.NodeID]cluster.Node{}}
+		clusterMap := &cluster.Map{
+			Config: cluster.Config{Settings: metadata.NewDefaultSettings()}, Nodes: map[topology.NodeID]cluster.Node{},
+		}
 		m := NewMonitor(t.Context(), mapstore.Root{Client: mapclient.New(nil, nil)}, nil)
 		for index, id := range listNodeIDs(1, testCase.nodeCount, 1) {
-			info := cluster.NodeInfo{ID: id, Rack: fmt.Sprint(index % testCase.rackCount), Roles: []config.Role{config.RoleStorage}}
+			info := cluster.NodeInfo{
+				ID: id, Rack: fmt.Sprint(index % testCase.rackCount), Roles: []config.Role{config.RoleStorage},
+			}
 			clusterMap.Nodes[id] = cluster.Node{NodeInfo: info, State: cluster.NodeUp}
-			m.observations[id] = &observation{reply: &ProbeReply{}, isDown: index >= testCase.nodeCount-testCase.downCount}
+			m.observations[id] = &observation{
+				reply: &ProbeReply{}, isDown: index >= testCase.nodeCount-testCase.downCount,
+			}
 		}
 		for _, broken := range testCase.links {
 			m.links[broken] = &linkObservation{failureCount: brokenLinkFailureCount}
@@ -150,7 +175,8 @@ func TestExclusionAddsNoFailureToAVolumeWithScatteredLosses(t *testing.T) {
 	delta := cluster.Delta{Version: 1, Config: &cluster.Config{Settings: metadata.NewDefaultSettings()}}
 	for index := range nodeCount {
 		node := cluster.Node{State: cluster.NodeUp, NodeInfo: cluster.NodeInfo{
-			ID: topology.NodeID(index + 1), Rack: strconv.Itoa(index % rackCount), Roles: []config.Role{config.RoleStorage}, RepairFreeBytes: 1 << 40,
+			ID: topology.NodeID(index + 1), Rack: strconv.Itoa(index % rackCount),
+			Roles: []config.Role{config.RoleStorage}, RepairFreeBytes: 1 << 40,
 		}}
 		if index < lostCount {
 			node.State = cluster.NodeLost
@@ -160,10 +186,15 @@ func TestExclusionAddsNoFailureToAVolumeWithScatteredLosses(t *testing.T) {
 	for _, id := range planExclusion((&cluster.Map{}).ApplyDelta(delta), delta.Nodes[lostCount:], []link{{4, 5}}, nil) {
 		delta.Nodes[id-1].State, delta.Nodes[id-1].DownReason = cluster.NodeLost, cluster.BrokenLink
 	}
-	state := volumemeta.VolumeState{Usage: volumemeta.Usage{LogicalBytes: 12 << 20, BlocksByUsedSlots: map[int]int64{12: 256}}}
-	state.Volume = volumemeta.Volume{Code: delta.Config.Settings.Code, Profile: erasure.Profile{DataCount: 12, ParityCount: 3}, IsSealed: true}
+	state := volumemeta.VolumeState{
+		Usage: volumemeta.Usage{LogicalBytes: 12 << 20, BlocksByUsedSlots: map[int]int64{12: 256}},
+	}
+	state.Volume = volumemeta.Volume{
+		Code: delta.Config.Settings.Code, Profile: erasure.Profile{DataCount: 12, ParityCount: 3}, IsSealed: true,
+	}
 	for slot, role := range state.Code.ListRoles(state.Profile) {
-		state.Shards = append(state.Shards, volumemeta.Shard{Number: state.ShardCount, Role: role, Node: topology.NodeID(slot + 1), IsTrimmed: true})
+		state.Shards = append(state.Shards,
+			volumemeta.Shard{Number: state.ShardCount, Role: role, Node: topology.NodeID(slot + 1), IsTrimmed: true})
 		state.ShardCount++
 	}
 	step := planner.Decide(state, planner.Environment{Map: (&cluster.Map{}).ApplyDelta(delta)})

@@ -70,11 +70,14 @@ func (m *Monitor) startLinkProbes(clusterMap *cluster.Map, delegates Delegates) 
 			seen.needsSecondCaller = false
 			m.addSecondCaller(clusterMap, suspect, seen)
 		}
-		seen.roundTrip = max(seen.roundTrip, m.observations[suspect.caller].answerDuration+m.observations[suspect.callee].answerDuration)
+		seen.roundTrip = max(seen.roundTrip,
+			m.observations[suspect.caller].answerDuration+m.observations[suspect.callee].answerDuration)
 		switch caller := clusterMap.Nodes[suspect.caller]; {
 		case seen.isProbing:
-		case seen.failureCount == 1 && time.Since(seen.firstFailedAt) < linkDelayFactor*min(seen.roundTrip, ProbeTimeout):
-		case seen.failureCount == 0 && (suspectCount > maxSuspectProbeCount || !m.observations[suspect.callee].failedAt.IsZero()):
+		case seen.failureCount == 1 && time.Since(seen.firstFailedAt) < linkDelayFactor*min(seen.roundTrip,
+			ProbeTimeout):
+		case seen.failureCount == 0 && (suspectCount > maxSuspectProbeCount ||
+			!m.observations[suspect.callee].failedAt.IsZero()):
 			delete(m.links, suspect)
 		default:
 			seen.isProbing = true
@@ -105,11 +108,12 @@ func (m *Monitor) probeLink(delegate topology.Peer, caller, callee cluster.Node,
 	}
 }
 
-// addSecondCaller has another node probe the callee of a link that has failed once. A single broken link excludes its caller,
-// although the callee may be at fault, and have no other traffic.
+// addSecondCaller has another node probe the callee of a link that has failed once. A single broken link excludes its
+// caller, although the callee may be at fault, and have no other traffic.
 func (m *Monitor) addSecondCaller(clusterMap *cluster.Map, suspect link, seen *linkObservation) {
 	for id, node := range clusterMap.Nodes {
-		if second := (link{id, suspect.callee}); id != suspect.callee && m.links[second] == nil && node.IsUpStorage() && m.isReachable(node) {
+		if second := (link{id, suspect.callee}); id != suspect.callee && m.links[second] == nil &&
+			node.IsUpStorage() && m.isReachable(node) {
 			m.links[second] = &linkObservation{failureCount: seen.failureCount, firstFailedAt: seen.firstFailedAt}
 			return
 		}
@@ -121,7 +125,8 @@ func (m *Monitor) updateExcludedNodes(clusterMap *cluster.Map) {
 	var brokenLinks []link
 	for suspect, seen := range m.links {
 		// A callee that has not answered since is probably dead, and must not take its callers down.
-		if seen.failureCount >= brokenLinkFailureCount && m.observations[suspect.callee].hasAnsweredSince(seen.firstFailedAt) {
+		if seen.failureCount >= brokenLinkFailureCount &&
+			m.observations[suspect.callee].hasAnsweredSince(seen.firstFailedAt) {
 			brokenLinks = append(brokenLinks, suspect)
 		}
 	}
@@ -130,7 +135,8 @@ func (m *Monitor) updateExcludedNodes(clusterMap *cluster.Map) {
 		return
 	}
 	excludedAt := map[topology.NodeID]time.Time{}
-	for _, id := range planExclusion(clusterMap, clusterMap.ListNodes(m.isReachable), brokenLinks, slices.Collect(maps.Keys(m.excludedAt)), m.emptyNodes...) {
+	for _, id := range planExclusion(clusterMap, clusterMap.ListNodes(m.isReachable), brokenLinks,
+		slices.Collect(maps.Keys(m.excludedAt)), m.emptyNodes...) {
 		excludedAt[id] = cmp.Or(m.excludedAt[id], time.Now().Add(-m.takeInheritedExclusion(id)))
 	}
 	m.excludedAt = excludedAt

@@ -31,7 +31,8 @@ const (
 	delegateMargin = 150 * time.Millisecond
 	// A node's secondary delegate probes it in one of this many rounds, which keeps their connection open.
 	secondaryRoundInterval = 10
-	// spaceIntervalPerNode times the node count is the least time between versions that only change free space or outage durations.
+	// spaceIntervalPerNode times the node count is the least time between versions that only change free space or
+	// outage durations.
 	spaceIntervalPerNode = 2500 * time.Microsecond
 )
 
@@ -86,7 +87,9 @@ func (m *Monitor) ListTasks() []mapstore.Task {
 
 // ProbeNodes returns once nodes have answered or failed, or after timeout. It does not wait for the delegated
 // probes of nodes that are not up.
-func (m *Monitor) ProbeNodes(ctx context.Context, clusterMap *cluster.Map, nodes []cluster.Node, timeout time.Duration) {
+func (m *Monitor) ProbeNodes(
+	ctx context.Context, clusterMap *cluster.Map, nodes []cluster.Node, timeout time.Duration,
+) {
 	m.probeGroups(ctx, clusterMap, m.assignGroups(m.ListDelegates(clusterMap), nodes), timeout)
 }
 
@@ -104,9 +107,12 @@ func (m *Monitor) ProbeThroughSecondaries(ctx context.Context, clusterMap *clust
 }
 
 // probeGroups has each node of groups probe its group. The zero peer stands for the coordinator.
-func (m *Monitor) probeGroups(ctx context.Context, clusterMap *cluster.Map, groups map[topology.Peer]groupRequest, timeout time.Duration) {
+func (m *Monitor) probeGroups(
+	ctx context.Context, clusterMap *cluster.Map, groups map[topology.Peer]groupRequest, timeout time.Duration,
+) {
 	request := ProbeRequest{Root: new(m.getRootRecord(clusterMap)), Caps: &Caps{
-		Conversion: clusterMap.Settings.ConversionCap, Repair: clusterMap.Settings.RepairCap, Pause: clusterMap.GetPause(),
+		Conversion: clusterMap.Settings.ConversionCap, Repair: clusterMap.Settings.RepairCap,
+		Pause: clusterMap.GetPause(),
 	}}
 	// The lineage is read after the heads, so it is not stale.
 	heads := m.ListLineageHeads(clusterMap)
@@ -128,7 +134,8 @@ func (m *Monitor) probeGroups(ctx context.Context, clusterMap *cluster.Map, grou
 	finished := make(chan struct{}, signalCount)
 	for index, peer := range append(direct.Awaited, direct.Unawaited...) {
 		go func() {
-			m.addResults(getMachine(m.root.Leader.GetNodeID()), time.Now(), m.prober.runProbe(m.term, peer, direct.getProbe(peer.ID))...)
+			m.addResults(getMachine(m.root.Leader.GetNodeID()), time.Now(),
+				m.prober.runProbe(m.term, peer, direct.getProbe(peer.ID))...)
 			if index < len(direct.Awaited) {
 				finished <- struct{}{}
 			}
@@ -145,15 +152,18 @@ func (m *Monitor) probeGroups(ctx context.Context, clusterMap *cluster.Map, grou
 	waitForSignals(ctx, finished, signalCount, timeout)
 }
 
-// getRootRecord returns a later restore epoch than the map's if a node of this cluster has reported one. This root has then missed a
-// restore, and its probes stop every node that still follows it.
+// getRootRecord returns a later restore epoch than the map's if a node of this cluster has reported one. This root has
+// then missed a restore, and its probes stop every node that still follows it.
 func (m *Monitor) getRootRecord(clusterMap *cluster.Map) cluster.RootRecord {
 	record := clusterMap.GetRootRecord()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for _, seen := range m.observations {
-		if seen.reply != nil && seen.reply.RootVersion.InitializationID == record.InitializationID && seen.reply.RootVersion.RestoreEpoch > record.RestoreEpoch {
-			record = cluster.RootRecord{RestoreEpoch: seen.reply.RootVersion.RestoreEpoch, InitializationID: record.InitializationID}
+		if seen.reply != nil && seen.reply.RootVersion.InitializationID == record.InitializationID &&
+			seen.reply.RootVersion.RestoreEpoch > record.RestoreEpoch {
+			record = cluster.RootRecord{
+				RestoreEpoch: seen.reply.RootVersion.RestoreEpoch, InitializationID: record.InitializationID,
+			}
 		}
 	}
 	return record
@@ -206,7 +216,8 @@ func (m *Monitor) addResults(from machine, calledAt time.Time, results ...probeR
 	}
 }
 
-// runPeriodicRound also waits until the next round is due. It confirms the leadership first, because its probes set the nodes' caps.
+// runPeriodicRound also waits until the next round is due. It confirms the leadership first, because its probes set the
+// nodes' caps.
 func (m *Monitor) runPeriodicRound(ctx context.Context, _ *cluster.Map) error {
 	clusterMap, err := m.root.ViewMap(ctx)
 	if err != nil {
@@ -216,7 +227,8 @@ func (m *Monitor) runPeriodicRound(ctx context.Context, _ *cluster.Map) error {
 	err = m.runRound(ctx, clusterMap)
 	delay := probeInterval
 	if HasDelegates(clusterMap) {
-		if delay -= time.Since(startedAt); !m.hasSuspects(clusterMap) {
+		delay -= time.Since(startedAt)
+		if !m.hasSuspects(clusterMap) {
 			delay += probeInterval
 		}
 	}
@@ -272,18 +284,23 @@ func (m *Monitor) getObservation(id topology.NodeID) *observation {
 
 // recordVerdicts requires m.mutex.
 func (m *Monitor) recordVerdicts(editor mapstore.Editor) {
-	isSpaceDue := !HasDelegates(editor.Map) || time.Since(m.spacePublishedAt) > time.Duration(len(editor.Nodes))*spaceIntervalPerNode
+	isSpaceDue := !HasDelegates(editor.Map) ||
+		time.Since(m.spacePublishedAt) > time.Duration(len(editor.Nodes))*spaceIntervalPerNode
 	for id, node := range editor.Nodes {
 		seen := m.observations[id]
 		if excludedAt, isExcluded := m.excludedAt[id]; isExcluded {
-			seen = &observation{failedAt: excludedAt, confirmedAt: time.Now(), failure: probeFailure{Reason: cluster.BrokenLink}, isDown: true}
+			seen = &observation{
+				failedAt: excludedAt, confirmedAt: time.Now(), failure: probeFailure{Reason: cluster.BrokenLink},
+				isDown: true,
+			}
 		}
 		if seen == nil || node.State == cluster.NodeReplaced {
 			continue
 		}
 		next := seen.applyEvidence(node, editor.GetRepairDelay(node))
 		next.OutageDuration = seen.getRecordedOutage(next, editor.Settings.RepairDelay)
-		if isSpaceDue || next.OutageDuration < node.OutageDuration || mapstore.HasStateChanged(node, next) || (node.FreeBytes == 0) != (next.FreeBytes == 0) {
+		if isSpaceDue || next.OutageDuration < node.OutageDuration || mapstore.HasStateChanged(node, next) ||
+			(node.FreeBytes == 0) != (next.FreeBytes == 0) {
 			editor.UpdateNode(node, next)
 			editor.ResumeQuarantineIfUnsurveyed(next)
 		}
@@ -300,8 +317,8 @@ type NodeCheck struct {
 	Unresponsive, Restarted []topology.NodeID
 }
 
-// RunNodeCheck runs a round, and checks the map that follows it. Results also arrive while the round commits its verdicts, so
-// that map may lack a failure or a restart that the observations have. In a cluster with delegates,
+// RunNodeCheck runs a round, and checks the map that follows it. Results also arrive while the round commits its
+// verdicts, so that map may lack a failure or a restart that the observations have. In a cluster with delegates,
 // where some reply is usually late, an answer counts if it precedes the call by at most maxAge.
 func (m *Monitor) RunNodeCheck(ctx context.Context, maxAge time.Duration) (check NodeCheck, err error) {
 	check.Since = time.Now()

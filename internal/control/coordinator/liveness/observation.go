@@ -28,8 +28,8 @@ type observation struct {
 	extraWitnessCount int
 	// hasConclusiveFailure also holds after two failures that do not overlap.
 	hasConclusiveFailure bool
-	// confirmedAt is the latest time at or after which probes from enough machines have failed. It is zero until then, so
-	// the broken network of one machine marks no node down. A node that reports a failed disk needs no witness.
+	// confirmedAt is the latest time at or after which probes from enough machines have failed. It is zero until then,
+	// so the broken network of one machine marks no node down. A node that reports a failed disk needs no witness.
 	confirmedAt time.Time
 	// inheritedOutage is the part of the current outage that earlier leaders have confirmed.
 	inheritedOutage time.Duration
@@ -45,12 +45,16 @@ func (seen *observation) addResult(from machine, startedAt time.Time, result pro
 		return
 	}
 	if result.Failure == nil {
-		*seen = observation{reply: result.Reply, answeredAt: startedAt, answerDuration: result.Duration, extraWitnessCount: seen.extraWitnessCount}
+		*seen = observation{
+			reply: result.Reply, answeredAt: startedAt, answerDuration: result.Duration,
+			extraWitnessCount: seen.extraWitnessCount,
+		}
 		return
 	}
 	failure, endedAt := *result.Failure, startedAt.Add(result.Duration)
 	// An answer to any call restarts the repair delay.
-	hasAnswered := !seen.failedAt.IsZero() && failure.AnswerAge > 0 && endedAt.Add(-failure.AnswerAge).After(seen.failedAt)
+	hasAnswered := !seen.failedAt.IsZero() && failure.AnswerAge > 0 &&
+		endedAt.Add(-failure.AnswerAge).After(seen.failedAt)
 	if hasAnswered {
 		seen.inheritedOutage = 0
 	}

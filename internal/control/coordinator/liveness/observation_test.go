@@ -33,18 +33,38 @@ func TestObservationVerdict(t *testing.T) {
 		probes   []testProbe
 		expected cluster.NodeState
 	}{
-		"failed disk":                        {[]testProbe{{"a", 0, diskFailure}}, cluster.NodeDown},
-		"unreachable from one machine":       {[]testProbe{{"a", 0, unreachable}, {"a", 3, unreachable}, {"a", 100, unreachable}}, cluster.NodeUp},
-		"unreachable from two machines":      {[]testProbe{{"a", 0, unreachable}, {"b", 1, unreachable}}, cluster.NodeDown},
-		"overlapping resets":                 {[]testProbe{{"a", 0, reset}, {"b", 1, reset}}, cluster.NodeUp},
-		"consecutive resets":                 {[]testProbe{{"a", 0, reset}, {"b", 3, reset}}, cluster.NodeDown},
-		"answer to the witness":              {[]testProbe{{"a", 0, reset}, {"b", 3, nil}, {"a", 4, reset}, {"a", 7, reset}}, cluster.NodeUp},
-		"failure that precedes a new answer": {[]testProbe{{"a", 5, nil}, {"b", 4, unreachable}, {"c", 4, unreachable}}, cluster.NodeUp},
-		"late answer":                        {[]testProbe{{"a", 1, unreachable}, {"b", 2, unreachable}, {"c", 0, nil}}, cluster.NodeUp},
-		"repair delay at both machines":      {[]testProbe{{"a", 0, unreachable}, {"b", 0, unreachable}, {"a", 60, unreachable}, {"b", 60, unreachable}}, cluster.NodeLost},
-		"repair delay at one machine":        {[]testProbe{{"a", 0, unreachable}, {"b", 0, unreachable}, {"a", 60, unreachable}, {"a", 90, unreachable}}, cluster.NodeDown},
+		"failed disk": {[]testProbe{{"a", 0, diskFailure}}, cluster.NodeDown},
+		"unreachable from one machine": {
+			[]testProbe{{"a", 0, unreachable}, {"a", 3, unreachable}, {"a", 100, unreachable}}, cluster.NodeUp,
+		},
+		"unreachable from two machines": {
+			[]testProbe{{"a", 0, unreachable}, {"b", 1, unreachable}}, cluster.NodeDown,
+		},
+		"overlapping resets": {[]testProbe{{"a", 0, reset}, {"b", 1, reset}}, cluster.NodeUp},
+		"consecutive resets": {[]testProbe{{"a", 0, reset}, {"b", 3, reset}}, cluster.NodeDown},
+		"answer to the witness": {
+			[]testProbe{{"a", 0, reset}, {"b", 3, nil}, {"a", 4, reset}, {"a", 7, reset}}, cluster.NodeUp,
+		},
+		"failure that precedes a new answer": {
+			[]testProbe{{"a", 5, nil}, {"b", 4, unreachable}, {"c", 4, unreachable}}, cluster.NodeUp,
+		},
+		"late answer": {
+			[]testProbe{{"a", 1, unreachable}, {"b", 2, unreachable}, {"c", 0, nil}}, cluster.NodeUp,
+		},
+		"repair delay at both machines": {
+			[]testProbe{{"a", 0, unreachable}, {"b", 0, unreachable}, {"a", 60, unreachable}, {"b", 60, unreachable}},
+			cluster.NodeLost,
+		},
+		"repair delay at one machine": {
+			[]testProbe{{"a", 0, unreachable}, {"b", 0, unreachable}, {"a", 60, unreachable}, {"a", 90, unreachable}},
+			cluster.NodeDown,
+		},
 		"answer to another call": {
-			[]testProbe{{"a", 0, unreachable}, {"b", 0, unreachable}, {"a", 30, answeredPing}, {"b", 80, unreachable}, {"a", 80, unreachable}}, cluster.NodeDown,
+			[]testProbe{
+				{"a", 0, unreachable}, {"b", 0, unreachable}, {"a", 30, answeredPing}, {"b", 80, unreachable},
+				{"a", 80, unreachable},
+			},
+			cluster.NodeDown,
 		},
 	} {
 		var seen observation
@@ -55,7 +75,8 @@ func TestObservationVerdict(t *testing.T) {
 			}
 			seen.addResult(entry.from, time.Unix(int64(entry.startSecond), 0), result)
 		}
-		require.Equal(t, testCase.expected, seen.applyEvidence(cluster.Node{State: cluster.NodeUp, Epoch: 1}, repairDelay).State, name)
+		require.Equal(t, testCase.expected,
+			seen.applyEvidence(cluster.Node{State: cluster.NodeUp, Epoch: 1}, repairDelay).State, name)
 	}
 }
 
@@ -90,7 +111,8 @@ func TestWitnessIsOnAnotherMachine(t *testing.T) {
 	getMachine := newMachineLookup(clusterMap)
 	var candidates []witnessCandidate
 	for id, node := range clusterMap.Nodes {
-		candidates = append(candidates, witnessCandidate{Delegate: NewDelegate(node.GetPeer()), machine: getMachine(id), isResponsive: id != 3})
+		candidates = append(candidates,
+			witnessCandidate{Delegate: NewDelegate(node.GetPeer()), machine: getMachine(id), isResponsive: id != 3})
 	}
 	witness, exists := selectWitness(candidates, clusterMap.Nodes[4], getMachine(1), "")
 	require.True(t, exists)
@@ -107,7 +129,9 @@ func TestNodesOfFailedDelegateMoveToTheirSecondary(t *testing.T) {
 	}
 	groupSizes := map[topology.Peer]int{}
 	for index := range nodeCount {
-		node := cluster.Node{NodeInfo: cluster.NodeInfo{Address: fmt.Sprintf("10.1.%d.%d:%d", index%33, index/132, 7100+index/33%4)}}
+		node := cluster.Node{
+			NodeInfo: cluster.NodeInfo{Address: fmt.Sprintf("10.1.%d.%d:%d", index%33, index/132, 7100+index/33%4)},
+		}
 		primary, secondary := delegates.SelectDelegates(node)
 		groupSizes[primary]++
 		require.Equal(t, []string{primary.Address, secondary.Address}, RankSeeds(node.Address, seeds)[:2])
@@ -126,8 +150,16 @@ func TestNodesOfFailedDelegateMoveToTheirSecondary(t *testing.T) {
 func TestReportOmitsTheLastReplyOfRemovedNodes(t *testing.T) {
 	const upID, replacedID, unlistedID topology.NodeID = 1, 2, 3
 	reply := &ProbeReply{Disk: DiskReport{IsSlow: true}, CertificateFailure: "expired"}
-	m := &Monitor{observations: map[topology.NodeID]*observation{upID: {reply: reply}, replacedID: {reply: reply}, unlistedID: {reply: reply}}}
-	clusterMap := &cluster.Map{Nodes: map[topology.NodeID]cluster.Node{upID: {State: cluster.NodeUp}, replacedID: {State: cluster.NodeReplaced}}}
+	m := &Monitor{
+		observations: map[topology.NodeID]*observation{
+			upID: {reply: reply}, replacedID: {reply: reply}, unlistedID: {reply: reply},
+		},
+	}
+	clusterMap := &cluster.Map{
+		Nodes: map[topology.NodeID]cluster.Node{
+			upID: {State: cluster.NodeUp}, replacedID: {State: cluster.NodeReplaced},
+		},
+	}
 
 	require.Equal(t, map[topology.NodeID]DiskReport{upID: reply.Disk}, m.ListDiskReports(clusterMap))
 	require.Equal(t, map[topology.NodeID]string{upID: reply.CertificateFailure}, m.ListCertificateFailures(clusterMap))

@@ -10,8 +10,8 @@ import (
 // The repair delay outlasts a change of the root's leader through cluster.Node.OutageDuration.
 
 const (
-	// A leader records an outage after minOutageStep, and then each time that its own part has doubled, so that short terms
-	// add up too. It does so at least outageStepsPerDelay times per repair delay.
+	// A leader records an outage after minOutageStep, and then each time that its own part has doubled, so that short
+	// terms add up too. It does so at least outageStepsPerDelay times per repair delay.
 	minOutageStep       = 5 * time.Second
 	outageStepsPerDelay = 8
 	// linkDiscoveryTimeout is how long a new leader may take to find the broken links again.
@@ -43,7 +43,8 @@ func (m *Monitor) takeInheritedExclusion(id topology.NodeID) time.Duration {
 	return m.inheritedExclusions[id]
 }
 
-// getOutageDuration returns how long probes have confirmed, in this term and earlier ones, that the node has not answered.
+// getOutageDuration returns how long probes have confirmed, in this term and earlier ones, that the node has not
+// answered.
 func (seen *observation) getOutageDuration() time.Duration {
 	duration := seen.inheritedOutage
 	if !seen.confirmedAt.IsZero() {

@@ -57,7 +57,9 @@ func TestExclusionSpansTerms(t *testing.T) {
 	f := roottest.New(t, cluster.Node{NodeInfo: cluster.NodeInfo{ID: 1, Name: "n1"}, State: cluster.NodeUp, Epoch: 1})
 	for _, expected := range []cluster.NodeState{cluster.NodeDown, cluster.NodeLost} {
 		require.Equal(t, expected, runTerm(f, func(m *Monitor) {
-			m.excludedAt = map[topology.NodeID]time.Time{1: time.Now().Add(-10*time.Minute - m.takeInheritedExclusion(1))}
+			m.excludedAt = map[topology.NodeID]time.Time{
+				1: time.Now().Add(-10*time.Minute - m.takeInheritedExclusion(1)),
+			}
 		}).State)
 	}
 }

@@ -50,7 +50,8 @@ type ProbeRequest struct {
 	LinkBroker topology.Peer `cbor:"230,keyasint,omitzero"`
 	// Root is nil if the node's last reply has shown that it has this record.
 	Root *cluster.RootRecord `cbor:"31,keyasint,omitempty"`
-	// LineageHead is that of the root, with its IssuerID. It is zero if the node's last reply has shown that count of moved bytes.
+	// LineageHead is that of the root, with its IssuerID. It is zero if the node's last reply has shown that count of
+	// moved bytes.
 	LineageHead storage.Lineage `cbor:"60,keyasint,omitzero"`
 }
 

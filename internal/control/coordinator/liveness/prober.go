@@ -99,7 +99,8 @@ func (p *prober) runProbe(ctx context.Context, peer topology.Peer, request Probe
 	})()
 	lastRoundTrip, _ := p.roundTrips.LoadAndDelete(peer.ID)
 	request.LastRoundTrip, _ = lastRoundTrip.(time.Duration)
-	if version, isKnown := p.rootVersions.Load(peer.ID); isKnown && request.Root != nil && version.(cluster.RootVersion) == request.Root.GetVersion() {
+	if version, isKnown := p.rootVersions.Load(peer.ID); isKnown && request.Root != nil &&
+		version.(cluster.RootVersion) == request.Root.GetVersion() {
 		request.Root = nil
 	}
 	if movedBytes, _ := p.movedBytes.Load(peer.ID); movedBytes == request.LineageHead.MovedBytes {
@@ -123,7 +124,9 @@ func (p *prober) runProbe(ctx context.Context, peer topology.Peer, request Probe
 	return []probeResult{result}
 }
 
-func callWhileReachable(ctx context.Context, client *rpc.Client, peer topology.Peer, request ProbeRequest) (reply ProbeReply, err error) {
+func callWhileReachable(
+	ctx context.Context, client *rpc.Client, peer topology.Peer, request ProbeRequest,
+) (reply ProbeReply, err error) {
 	err = client.Health.RunAsProbe(ctx, peer, request.LastRoundTrip, func(ctx context.Context) (err error) {
 		reply, err = ProbeNode.Call(ctx, client, peer, request)
 		return err
@@ -136,7 +139,9 @@ func isUnanswered(err error) bool {
 }
 
 func (p *prober) describeFailure(peer topology.Peer, err error) *probeFailure {
-	failure := &probeFailure{Reason: cluster.NoAnswer, Message: err.Error(), IsRefusal: errors.Is(err, syscall.ECONNREFUSED)}
+	failure := &probeFailure{
+		Reason: cluster.NoAnswer, Message: err.Error(), IsRefusal: errors.Is(err, syscall.ECONNREFUSED),
+	}
 	if errors.Is(err, release.ErrIncompatible) {
 		failure.Reason = cluster.IncompatibleRelease
 	}

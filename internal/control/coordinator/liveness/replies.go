@@ -32,21 +32,23 @@ func (m *Monitor) ListDiskReports(clusterMap *cluster.Map) map[topology.NodeID]D
 	return reports
 }
 
-// ProbeStorageNodes probes the storage nodes that are up, and returns the replies that arrive within storageProbeTimeout.
+// ProbeStorageNodes probes the storage nodes that are up, and returns the replies that arrive within
+// storageProbeTimeout.
 func (m *Monitor) ProbeStorageNodes(ctx context.Context, clusterMap *cluster.Map) map[topology.NodeID]*ProbeReply {
 	startedAt := time.Now()
 	m.ProbeNodes(ctx, clusterMap, clusterMap.ListNodes(cluster.Node.IsUpStorage), storageProbeTimeout)
 	return m.ListReplies(startedAt)
 }
 
-// CollectRecentReplies is ProbeStorageNodes for a command. In a large cluster it takes the replies of the failure detector's
-// latest round, so that the command's cost does not grow with the nodes.
+// CollectRecentReplies is ProbeStorageNodes for a command. In a large cluster it takes the replies of the failure
+// detector's latest round, so that the command's cost does not grow with the nodes.
 func (m *Monitor) CollectRecentReplies(ctx context.Context, clusterMap *cluster.Map) map[topology.NodeID]*ProbeReply {
 	if !HasDelegates(clusterMap) {
 		return m.ProbeStorageNodes(ctx, clusterMap)
 	}
 	since := time.Now().Add(-ProbeTimeout)
-	m.ProbeNodes(ctx, clusterMap, m.ListUnansweredNodes(clusterMap.ListNodes(cluster.Node.IsUpStorage), since), storageProbeTimeout)
+	m.ProbeNodes(ctx, clusterMap, m.ListUnansweredNodes(clusterMap.ListNodes(cluster.Node.IsUpStorage), since),
+		storageProbeTimeout)
 	return m.ListReplies(since)
 }
 
@@ -64,12 +66,17 @@ func (m *Monitor) ListReplies(since time.Time) map[topology.NodeID]*ProbeReply {
 }
 
 // ConfirmCurrentMembers clears IsCurrent for each member whose node has not reported a recovered replica. A leader
-// remembers the responses of an earlier process, whose disk may be gone, so an operator could stop more voters than the tablet
-// can spare. It follows the probes of a report, and probes again the nodes whose replicas may have recovered since.
-func (m *Monitor) ConfirmCurrentMembers(ctx context.Context, clusterMap *cluster.Map, memberships []replicaset.Membership, unresponsive []topology.NodeID, since time.Time) {
+// remembers the responses of an earlier process, whose disk may be gone, so an operator could stop more voters than the
+// tablet can spare. It follows the probes of a report, and probes again the nodes whose replicas may have recovered
+// since.
+func (m *Monitor) ConfirmCurrentMembers(
+	ctx context.Context, clusterMap *cluster.Map, memberships []replicaset.Membership, unresponsive []topology.NodeID,
+	since time.Time,
+) {
 	nodes := map[topology.NodeID]cluster.Node{}
 	for _, member := range m.listUnconfirmedMembers(memberships, unresponsive, since) {
-		if node := clusterMap.Nodes[member.Peer.ID]; node.State == cluster.NodeUp && !slices.Contains(unresponsive, node.ID) {
+		if node := clusterMap.Nodes[member.Peer.ID]; node.State == cluster.NodeUp &&
+			!slices.Contains(unresponsive, node.ID) {
 			nodes[node.ID] = node
 		}
 	}
@@ -81,17 +88,21 @@ func (m *Monitor) ConfirmCurrentMembers(ctx context.Context, clusterMap *cluster
 	}
 }
 
-// listUnconfirmedMembers returns the members that are current for their leader, and not in the latest reply of their node.
-// A reply from before since counts only for a node in unresponsive: a node that is down may be up with an empty disk
-// in the later map that a client has.
-func (m *Monitor) listUnconfirmedMembers(memberships []replicaset.Membership, unresponsive []topology.NodeID, since time.Time) (members []*tablet.Member) {
+// listUnconfirmedMembers returns the members that are current for their leader, and not in the latest reply of their
+// node. A reply from before since counts only for a node in unresponsive: a node that is down may be up with an empty
+// disk in the later map that a client has.
+func (m *Monitor) listUnconfirmedMembers(
+	memberships []replicaset.Membership, unresponsive []topology.NodeID, since time.Time,
+) (members []*tablet.Member) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for _, membership := range memberships {
 		for index, member := range membership.Members {
 			seen := m.observations[member.Peer.ID]
-			hasValidReply := seen.hasAnsweredSince(since) || seen != nil && seen.reply != nil && slices.Contains(unresponsive, member.Peer.ID)
-			if member.IsCurrent && (!hasValidReply || !slices.Contains(seen.reply.RecoveredTablets, membership.Tablet)) {
+			hasValidReply := seen.hasAnsweredSince(since) ||
+				seen != nil && seen.reply != nil && slices.Contains(unresponsive, member.Peer.ID)
+			if member.IsCurrent && (!hasValidReply || !slices.Contains(seen.reply.RecoveredTablets,
+				membership.Tablet)) {
 				members = append(members, &membership.Members[index])
 			}
 		}
@@ -124,8 +135,11 @@ func (m *Monitor) ListUnansweredNodes(nodes []cluster.Node, since time.Time) (un
 	return unanswered
 }
 
-// ListUnconfirmedNodes returns those of nodes that have not answered since a time, and those whose answer starts a new epoch.
-func (m *Monitor) ListUnconfirmedNodes(nodes []cluster.Node, since time.Time) (unresponsive, restarted []topology.NodeID) {
+// ListUnconfirmedNodes returns those of nodes that have not answered since a time, and those whose answer starts a new
+// epoch.
+func (m *Monitor) ListUnconfirmedNodes(
+	nodes []cluster.Node, since time.Time,
+) (unresponsive, restarted []topology.NodeID) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for _, node := range nodes {
@@ -173,7 +187,8 @@ func (m *Monitor) ListClockSkews(clusterMap *cluster.Map) map[topology.NodeID]ti
 			continue
 		}
 		skew := m.root.Leader.GetClock().GetSkew(clock.Reading{
-			WallTime: time.UnixMilli(seen.reply.UnixMilliseconds), SentAt: seen.answeredAt, ReceivedAt: seen.answeredAt.Add(seen.answerDuration),
+			WallTime: time.UnixMilli(seen.reply.UnixMilliseconds), SentAt: seen.answeredAt,
+			ReceivedAt: seen.answeredAt.Add(seen.answerDuration),
 		})
 		if skew.Abs() > clock.MaxSkew {
 			skews[id] = skew

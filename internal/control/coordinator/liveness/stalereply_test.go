@@ -24,7 +24,8 @@ import (
 	"restripe/internal/tablet/tablettest"
 )
 
-// The root of a staleReplyFixture has the single voter checkedNodeID. The first round records joiningNodeID, so it commits an edit.
+// The root of a staleReplyFixture has the single voter checkedNodeID. The first round records joiningNodeID, so it
+// commits an edit.
 const checkedNodeID, joiningNodeID topology.NodeID = 1, 2
 
 // staleReplyFixture is a coordinator whose probes return no result. Each node has answered once, an hour ago.
@@ -38,7 +39,9 @@ type staleReplyFixture struct {
 
 func newStaleReplyFixture(t *testing.T, state cluster.NodeState) staleReplyFixture {
 	onCommit := &atomic.Pointer[func()]{}
-	leader := tablettest.StartLeaderOnFileSystem(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	leader := tablettest.StartLeaderOnFileSystem(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(
+		operation errorfs.Op,
+	) error {
 		if operation.Kind == errorfs.OpFileWrite {
 			if callback := onCommit.Swap(nil); callback != nil {
 				(*callback)()
@@ -46,14 +49,20 @@ func newStaleReplyFixture(t *testing.T, state cluster.NodeState) staleReplyFixtu
 		}
 		return nil
 	})))
-	client := mapclient.New(rpctest.StartEndpoint(t, rpctest.NewCredentials(t), topology.Peer{ID: checkedNodeID}).Client, nil)
+	client := mapclient.New(
+		rpctest.StartEndpoint(t, rpctest.NewCredentials(t), topology.Peer{ID: checkedNodeID}).Client, nil)
 	// The map has no object tablet, so a report does not depend on the cached map.
 	client.GetMap().Version = 1 << 32
 	root := mapstore.Root{Store: mapstore.New(), Leader: leader, Client: client}
 	ledger := rootlineage.NewLedger(root.Store)
 	m := liveness.NewMonitor(t.Context(), root, ledger)
-	f := staleReplyFixture{m, root, clusterstate.NewReporter(root, m, sweep.NewScheduler(root, m, ledger), ledger), onCommit}
-	nodes := []cluster.Node{{NodeInfo: cluster.NodeInfo{ID: checkedNodeID}, State: state, Epoch: 1}, {NodeInfo: cluster.NodeInfo{ID: joiningNodeID}, State: cluster.NodeUp}}
+	f := staleReplyFixture{
+		m, root, clusterstate.NewReporter(root, m, sweep.NewScheduler(root, m, ledger), ledger), onCommit,
+	}
+	nodes := []cluster.Node{
+		{NodeInfo: cluster.NodeInfo{ID: checkedNodeID}, State: state, Epoch: 1},
+		{NodeInfo: cluster.NodeInfo{ID: joiningNodeID}, State: cluster.NodeUp},
+	}
 	require.NoError(t, tablet.UpdateLocally(t.Context(), leader, "", func(transaction *tablet.Transaction) error {
 		editor := mapstore.Editor{Transaction: transaction}
 		editor.PutConfig(cluster.Config{Settings: metadata.NewDefaultSettings()})
@@ -64,7 +73,8 @@ func newStaleReplyFixture(t *testing.T, state cluster.NodeState) staleReplyFixtu
 	}))
 	for _, node := range nodes {
 		f.SuppressProbes(node.GetPeer())
-		f.AddReply(time.Now().Add(-time.Hour), &liveness.ProbeReply{Info: node.NodeInfo, RecoveredTablets: []tablet.ID{leader.GetID()}})
+		f.AddReply(time.Now().Add(-time.Hour),
+			&liveness.ProbeReply{Info: node.NodeInfo, RecoveredTablets: []tablet.ID{leader.GetID()}})
 	}
 	return f
 }

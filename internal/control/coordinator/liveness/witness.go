@@ -68,10 +68,12 @@ func (m *Monitor) assignWitnesses(clusterMap *cluster.Map, delegates Delegates) 
 		}
 		witnesses := []topology.Peer{witness}
 		if node.State == cluster.NodeUp {
-			witnesses = append(witnesses, selectExtraWitnesses(servers, node, extraWitnessCount, getMachine(prober.ID), getMachine(witness.ID))...)
+			witnesses = append(witnesses, selectExtraWitnesses(servers, node, extraWitnessCount, getMachine(prober.ID),
+				getMachine(witness.ID))...)
 		}
 		// A node that is only slow costs no further connections.
-		if seen.extraWitnessCount = len(witnesses) - 1; seen.failedAt.IsZero() {
+		seen.extraWitnessCount = len(witnesses) - 1
+		if seen.failedAt.IsZero() {
 			witnesses = witnesses[:1]
 		}
 		for _, peer := range witnesses {
@@ -86,8 +88,8 @@ func IsMonitored(node cluster.Node) bool { return node.State != cluster.NodeRepl
 
 // The methods below require m.mutex.
 
-// selectAnsweringNodes returns the observations that have a reply and are not down. It omits replaced, removed and refused nodes,
-// whose last reply no probe updates.
+// selectAnsweringNodes returns the observations that have a reply and are not down. It omits replaced, removed and
+// refused nodes, whose last reply no probe updates.
 func (m *Monitor) selectAnsweringNodes(clusterMap *cluster.Map) map[topology.NodeID]*observation {
 	selected := map[topology.NodeID]*observation{}
 	for id, node := range clusterMap.Nodes {
@@ -100,18 +102,26 @@ func (m *Monitor) selectAnsweringNodes(clusterMap *cluster.Map) map[topology.Nod
 
 // getExtraWitnessCount returns 0 unless the late nodes that are up exceed both the parities of a stripe and one rack.
 func (m *Monitor) getExtraWitnessCount(clusterMap *cluster.Map) int {
-	late := clusterMap.ListNodes(func(node cluster.Node) bool { return node.State == cluster.NodeUp && m.getObservation(node.ID).isLate })
+	late := clusterMap.ListNodes(func(node cluster.Node) bool {
+		return node.State == cluster.NodeUp && m.getObservation(node.ID).isLate
+	})
 	parityCount := clusterMap.Settings.Code.ParitySlots
-	if len(late) <= parityCount || !slices.ContainsFunc(late, func(node cluster.Node) bool { return node.Rack != late[0].Rack }) {
+	if len(late) <= parityCount || !slices.ContainsFunc(late, func(node cluster.Node) bool {
+		return node.Rack != late[0].Rack
+	}) {
 		return 0
 	}
 	return parityCount - 1
 }
 
-func (m *Monitor) listWitnessCandidates(nodes []cluster.Node, getMachine func(topology.NodeID) machine) (candidates []witnessCandidate) {
+func (m *Monitor) listWitnessCandidates(
+	nodes []cluster.Node, getMachine func(topology.NodeID) machine,
+) (candidates []witnessCandidate) {
 	for _, node := range nodes {
 		if seen := m.getObservation(node.ID); IsMonitored(node) && !seen.isDown && !seen.failure.IsRefusal {
-			candidates = append(candidates, witnessCandidate{NewDelegate(node.GetPeer()), getMachine(node.ID), node.Rack, m.isResponsive(node.GetPeer())})
+			candidates = append(candidates, witnessCandidate{
+				NewDelegate(node.GetPeer()), getMachine(node.ID), node.Rack, m.isResponsive(node.GetPeer()),
+			})
 		}
 	}
 	return candidates
@@ -122,9 +132,11 @@ func (m *Monitor) isResponsive(peer topology.Peer) bool {
 	return !m.observations[peer.ID].isSuspect() && m.root.Client.RPC.Health.GetState(peer) <= health.Slow
 }
 
-// selectWitness prefers a responsive candidate, then one outside the prober's rack, then the node's next delegate, which
-// has a connection to it.
-func selectWitness(candidates []witnessCandidate, node cluster.Node, proberMachine machine, proberRack string) (witness topology.Peer, exists bool) {
+// selectWitness prefers a responsive candidate, then one outside the prober's rack, then the node's next delegate,
+// which has a connection to it.
+func selectWitness(
+	candidates []witnessCandidate, node cluster.Node, proberMachine machine, proberRack string,
+) (witness topology.Peer, exists bool) {
 	candidates = slices.DeleteFunc(slices.Clone(candidates), func(candidate witnessCandidate) bool {
 		return candidate.machine == proberMachine || candidate.peer.ID == node.ID
 	})
@@ -142,12 +154,16 @@ func selectWitness(candidates []witnessCandidate, node cluster.Node, proberMachi
 	}
 	nodeHash := xxh3.HashString(node.Address)
 	return slices.MaxFunc(candidates, func(a, b witnessCandidate) int {
-		return cmp.Or(cmp.Compare(getRank(a), getRank(b)), cmp.Compare(getAffinity(nodeHash, a.hash), getAffinity(nodeHash, b.hash)))
+		return cmp.Or(cmp.Compare(getRank(a), getRank(b)),
+			cmp.Compare(getAffinity(nodeHash, a.hash), getAffinity(nodeHash, b.hash)))
 	}).peer, true
 }
 
-// selectExtraWitnesses returns up to witnessCount responsive candidates, each on another machine, and none on usedMachines.
-func selectExtraWitnesses(candidates []witnessCandidate, node cluster.Node, witnessCount int, usedMachines ...machine) (witnesses []topology.Peer) {
+// selectExtraWitnesses returns up to witnessCount responsive candidates, each on another machine, and none on
+// usedMachines.
+func selectExtraWitnesses(
+	candidates []witnessCandidate, node cluster.Node, witnessCount int, usedMachines ...machine,
+) (witnesses []topology.Peer) {
 	for range witnessCount {
 		candidates = slices.DeleteFunc(slices.Clone(candidates), func(candidate witnessCandidate) bool {
 			return !candidate.isResponsive || slices.Contains(usedMachines, candidate.machine)
@@ -156,7 +172,9 @@ func selectExtraWitnesses(candidates []witnessCandidate, node cluster.Node, witn
 		if !exists {
 			break
 		}
-		index := slices.IndexFunc(candidates, func(candidate witnessCandidate) bool { return candidate.peer == witness })
+		index := slices.IndexFunc(candidates, func(candidate witnessCandidate) bool {
+			return candidate.peer == witness
+		})
 		witnesses, usedMachines = append(witnesses, witness), append(usedMachines, candidates[index].machine)
 	}
 	return witnesses

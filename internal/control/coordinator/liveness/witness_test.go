@@ -18,12 +18,18 @@ import (
 
 const witnessServerCount = 8
 
-// listDownNodes runs rounds of the detector on node 1, in which every probe ends at once. The first nodes are the metadata servers.
-func listDownNodes(t *testing.T, nodeCount int, canReach func(prober, node topology.NodeID) bool) (down []topology.NodeID) {
+// listDownNodes runs rounds of the detector on node 1, in which every probe ends at once. The first nodes are the
+// metadata servers.
+func listDownNodes(
+	t *testing.T, nodeCount int, canReach func(prober, node topology.NodeID) bool,
+) (down []topology.NodeID) {
 	clusterMap := &cluster.Map{Nodes: map[topology.NodeID]cluster.Node{}}
 	clusterMap.Settings.Code.ParitySlots = 3
 	for index := range nodeCount {
-		info := cluster.NodeInfo{ID: topology.NodeID(index + 1), Address: fmt.Sprintf("host-%d:1", index), Rack: fmt.Sprint(index % 16), Roles: []config.Role{config.RoleStorage}}
+		info := cluster.NodeInfo{
+			ID: topology.NodeID(index + 1), Address: fmt.Sprintf("host-%d:1", index), Rack: fmt.Sprint(index % 16),
+			Roles: []config.Role{config.RoleStorage},
+		}
 		if index < witnessServerCount {
 			info.Roles = []config.Role{config.RoleMetadata}
 		}
@@ -89,14 +95,20 @@ func TestSweepRetriesUseExcludedServersLast(t *testing.T) {
 	root := mapstore.Root{Leader: tablettest.StartLeader(t), Client: mapclient.New(client, nil)}
 	m := NewMonitor(t.Context(), root, nil)
 	newServer := func(id topology.NodeID, state cluster.NodeState, reason cluster.DownReason) cluster.Node {
-		return cluster.Node{NodeInfo: cluster.NodeInfo{ID: id, Roles: []config.Role{config.RoleMetadata}}, State: state, DownReason: reason}
+		return cluster.Node{
+			NodeInfo: cluster.NodeInfo{ID: id, Roles: []config.Role{config.RoleMetadata}}, State: state,
+			DownReason: reason,
+		}
 	}
 	clusterMap := new(cluster.Map).ApplyDelta(cluster.Delta{Nodes: []cluster.Node{
-		newServer(root.Leader.GetNodeID(), cluster.NodeDown, cluster.BrokenLink), newServer(11, cluster.NodeDown, cluster.BrokenLink),
+		newServer(root.Leader.GetNodeID(), cluster.NodeDown, cluster.BrokenLink),
+		newServer(11, cluster.NodeDown, cluster.BrokenLink),
 		newServer(12, cluster.NodeDown, cluster.NoAnswer), newServer(13, cluster.NodeReplaced, cluster.BrokenLink),
 	}})
 	require.Equal(t, []topology.Peer{{ID: 11}}, m.ListOtherServers(clusterMap))
-	clusterMap = clusterMap.ApplyDelta(cluster.Delta{Version: 1, Nodes: []cluster.Node{newServer(14, cluster.NodeUp, 0)}})
+	clusterMap = clusterMap.ApplyDelta(cluster.Delta{
+		Version: 1, Nodes: []cluster.Node{newServer(14, cluster.NodeUp, 0)},
+	})
 	require.Equal(t, []topology.Peer{{ID: 14}, {ID: 11}}, m.ListOtherServers(clusterMap))
 }
 

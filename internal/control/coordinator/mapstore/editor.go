@@ -116,7 +116,9 @@ func HandleUpdate[Request any](
 	store *Store, host *tablet.Host, method tablet.Method[Request, metadata.Empty],
 	edit func(Editor, Request) error,
 ) {
-	method.Handle(host, func(ctx context.Context, leader *tablet.Leader, id tablet.RequestID, request Request) (metadata.Empty, error) {
+	method.Handle(host, func(
+		ctx context.Context, leader *tablet.Leader, id tablet.RequestID, request Request,
+	) (metadata.Empty, error) {
 		return UpdateMap(ctx, store, leader, id, func(editor Editor) (metadata.Empty, error) {
 			return metadata.Empty{}, edit(editor, request)
 		})

@@ -15,7 +15,9 @@ import (
 // writes any record, so no record of the new format precedes the new number. Only activateLevel raises it further.
 //
 // Formats 2 to 4 only add fields and tables, so the migration rewrites no record but the configuration.
-func (store *Store) serveDelta(ctx context.Context, leader *tablet.Leader, _ tablet.RequestID, since uint64) (cluster.Delta, error) {
+func (store *Store) serveDelta(
+	ctx context.Context, leader *tablet.Leader, _ tablet.RequestID, since uint64,
+) (cluster.Delta, error) {
 	loaded, err := tablet.View(ctx, leader, store.loadSnapshot)
 	if err == nil && loaded.FormatVersion < release.MinLevel {
 		if err = store.editMap(ctx, leader, RaiseFormat); err == nil {

@@ -14,7 +14,9 @@ import (
 
 func TestOlderRecordsFormatIsRaisedBeforeMapIsServed(t *testing.T) {
 	for storedFormat, expectedFormat := range map[release.Level]release.Level{1: 4, 2: 4, 3: 4, 4: 4, 5: 5} {
-		leader, config := tablettest.StartLeader(t), cluster.Config{FormatVersion: storedFormat, Settings: metadata.NewDefaultSettings(), ScrubEpoch: 7}
+		leader, config := tablettest.StartLeader(t), cluster.Config{
+			FormatVersion: storedFormat, Settings: metadata.NewDefaultSettings(), ScrubEpoch: 7,
+		}
 		if storedFormat > 1 {
 			config.Settings.PackDelay *= 2
 			config.Settings.StagingChunkSize /= 2

@@ -29,8 +29,10 @@ func HasStateChanged(node, next cluster.Node) bool {
 // UpdateNode relies on the rest of a node's description changing only with its state or epoch.
 func (editor Editor) UpdateNode(node, next cluster.Node) {
 	if HasStateChanged(node, next) {
-		slog.Info("node changed", "node", next.Name, "id", next.ID, "state", next.State, "epoch", next.Epoch, "reason", next.DownReason)
-	} else if next.FreeBytes == node.FreeBytes && next.RepairFreeBytes == node.RepairFreeBytes && !hasMetadataSpaceChanged(node.NodeInfo, next.NodeInfo) &&
+		slog.Info("node changed", "node", next.Name, "id", next.ID, "state", next.State, "epoch", next.Epoch, "reason",
+			next.DownReason)
+	} else if next.FreeBytes == node.FreeBytes && next.RepairFreeBytes == node.RepairFreeBytes &&
+		!hasMetadataSpaceChanged(node.NodeInfo, next.NodeInfo) &&
 		next.OutageDuration == node.OutageDuration && next.CertificateSerial == node.CertificateSerial {
 		return
 	}
@@ -44,7 +46,8 @@ const spaceChangeFraction = 8
 func ApplyInfo(node cluster.Node, info cluster.NodeInfo) cluster.Node {
 	switch {
 	// A node that was never listed has epoch 0. The record of a replaced one may lack its description.
-	case node.Epoch == 0 || node.State == cluster.NodeReplaced || node.Incarnation != info.Incarnation || node.DiskFailureCount != info.DiskFailureCount:
+	case node.Epoch == 0 || node.State == cluster.NodeReplaced || node.Incarnation != info.Incarnation ||
+		node.DiskFailureCount != info.DiskFailureCount:
 		node.Epoch++
 	case node.State != cluster.NodeUp:
 		node.ReturnCount++
@@ -52,7 +55,8 @@ func ApplyInfo(node cluster.Node, info cluster.NodeInfo) cluster.Node {
 		return node
 	}
 	node.State, node.DownReason, node.OutageDuration, node.HasWorkingDisk = cluster.NodeUp, 0, 0, false
-	node.HasLostStorageRole = (node.HasLostStorageRole || node.HasRole(config.RoleStorage)) && !info.HasRole(config.RoleStorage) && !node.Intent.IsDraining
+	node.HasLostStorageRole = (node.HasLostStorageRole || node.HasRole(config.RoleStorage)) &&
+		!info.HasRole(config.RoleStorage) && !node.Intent.IsDraining
 	// Only ClaimName changes a name, so that no two nodes have the same.
 	info.Name = cmp.Or(node.Name, info.Name)
 	node.SetInfo(info)
@@ -71,7 +75,8 @@ func hasAnySpaceChanged(recorded, actual cluster.NodeInfo) bool {
 func hasMetadataSpaceChanged(recorded, actual cluster.NodeInfo) bool {
 	// The offset keeps changes of up to 1 MiB out of the map.
 	const offsetBytes = spaceChangeFraction << 20
-	return recorded.MetadataSpace != actual.MetadataSpace || hasSpaceChanged(recorded.MetadataBytes+offsetBytes, actual.MetadataBytes+offsetBytes) ||
+	return recorded.MetadataSpace != actual.MetadataSpace ||
+		hasSpaceChanged(recorded.MetadataBytes+offsetBytes, actual.MetadataBytes+offsetBytes) ||
 		hasSpaceChanged(recorded.MetadataCapacityBytes+offsetBytes, actual.MetadataCapacityBytes+offsetBytes)
 }
 
@@ -79,12 +84,15 @@ func hasSpaceChanged(recorded, actual int64) bool {
 	return max(recorded-actual, actual-recorded) > recorded/spaceChangeFraction
 }
 
-// ResumeQuarantineIfUnsurveyed belongs in the transaction that registers or updates node, whose disk has joined before, so that no sweep precedes it.
+// ResumeQuarantineIfUnsurveyed belongs in the transaction that registers or updates node, whose disk has joined before,
+// so that no sweep precedes it.
 func (editor Editor) ResumeQuarantineIfUnsurveyed(node cluster.Node) {
 	// The release has checked only the nodes that the map listed as unsurveyed storage nodes.
 	isChecked := editor.Restore.IsUnsurveyed(editor.Nodes[node.ID])
-	if restore := editor.Restore; restore.AwaitsUnsurveyedNodes && !restore.HasQuarantine && !isChecked && restore.IsUnsurveyed(node) {
-		slog.Warn("resuming the quarantine, because the restore has not seen the shard files of a node", "node", node.Name)
+	if restore := editor.Restore; restore.AwaitsUnsurveyedNodes && !restore.HasQuarantine && !isChecked &&
+		restore.IsUnsurveyed(node) {
+		slog.Warn("resuming the quarantine, because the restore has not seen the shard files of a node", "node",
+			node.Name)
 		next := editor.Config
 		next.Restore.HasQuarantine = true
 		editor.PutConfig(next)

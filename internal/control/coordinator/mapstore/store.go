@@ -95,8 +95,8 @@ func (store *Store) loadSnapshot(reader tablet.Reader) (*snapshot, error) {
 	return loaded, nil
 }
 
-// ReadStoredMap returns the map in host's replica of the root, which can be of any age, and that replica's applied index.
-// storedMap is nil if host has no readable map.
+// ReadStoredMap returns the map in host's replica of the root, which can be of any age, and that replica's applied
+// index. storedMap is nil if host has no readable map.
 func ReadStoredMap(host *tablet.Host) (storedMap *cluster.Map, appliedIndex uint64) {
 	var loaded *snapshot
 	var loadedIndex uint64
@@ -112,7 +112,9 @@ func ReadStoredMap(host *tablet.Host) (storedMap *cluster.Map, appliedIndex uint
 }
 
 // reloadRecords returns all records of source. It reuses those of previous whose version is unchanged.
-func reloadRecords[Record any](reader tablet.Reader, source table.Table[Record], previous []*versionedRecord[Record]) ([]*versionedRecord[Record], error) {
+func reloadRecords[Record any](
+	reader tablet.Reader, source table.Table[Record], previous []*versionedRecord[Record],
+) ([]*versionedRecord[Record], error) {
 	records, prefix := make([]*versionedRecord[Record], 0, len(previous)), source.NewKey(nil)
 	err := reader.Scan(prefix, table.GetPrefixEnd(prefix), func(key, value []byte, version uint64) (bool, error) {
 		for len(previous) > 0 && previous[0].key < string(key) {
@@ -138,7 +140,8 @@ func (loaded *snapshot) getDelta(since uint64) cluster.Delta {
 		delta.Config = &configs[0]
 	}
 	delta.Nodes, delta.Tablets = listNewerRecords(loaded.nodes, since), listNewerRecords(loaded.tablets, since)
-	if delta.HasAllNodes = loaded.purgeVersion > since; delta.HasAllNodes {
+	delta.HasAllNodes = loaded.purgeVersion > since
+	if delta.HasAllNodes {
 		delta.Nodes = listNewerRecords(loaded.nodes, 0)
 	}
 	return delta
@@ -154,7 +157,9 @@ func listNewerRecords[Record any](all []*versionedRecord[Record], since uint64) 
 }
 
 // servePoll leaves a map of an older format to serveDelta, which migrates it.
-func (store *Store) servePoll(ctx context.Context, leader *tablet.Leader, id tablet.RequestID, since uint64) (cluster.Delta, error) {
+func (store *Store) servePoll(
+	ctx context.Context, leader *tablet.Leader, id tablet.RequestID, since uint64,
+) (cluster.Delta, error) {
 	loaded, err := tablet.ViewUnconfirmed(leader, store.loadSnapshot)
 	if err != nil || loaded.FormatVersion < release.MinLevel {
 		return store.serveDelta(ctx, leader, id, since)

@@ -135,7 +135,8 @@ func TestChangeOfHostBesideSeveralHostsWithTwoAddressesKeepsTheHostToleranceOfWr
 	require.Equal(t, narrowHostProfile, getFittedProfile(f.GetMap(), "c0"))
 }
 
-// newSharedAddressFixture has moved nodes 1 and 2 of a stopped host, and node 4 of another one, to host 10. Node 3 is late.
+// newSharedAddressFixture has moved nodes 1 and 2 of a stopped host, and node 4 of another one, to host 10. Node 3 is
+// late.
 func newSharedAddressFixture(t *testing.T) hostFixture {
 	f := newHostFixture(t, wideHostProfile, 3, 3, 3, 3, 3)
 	f.stopNodes(1, 2, 3)
@@ -164,12 +165,17 @@ func TestChangeOfHostBesideDownNodesKeepsAPolicyThatFits(t *testing.T) {
 		stoppedIDs       []topology.NodeID
 		destinationIndex int
 	}{
-		"spare host runs":           {[]int{3, 3, 3, 3, 3, 3}, []topology.NodeID{7, 8}, 0},
-		"spare host has stopped":    {[]int{3, 3, 3, 3, 3, 3}, []topology.NodeID{7, 8, 9}, 0},
-		"most hosts have stopped":   {[]int{3, 3, 3, 3, 3, 3}, []topology.NodeID{1, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18}, 0},
-		"new host":                  {[]int{3, 3, 3, 3, 3}, []topology.NodeID{7, 8, 9}, 10},
-		"spare node of the source":  {[]int{3, 4, 3, 3, 3}, []topology.NodeID{5, 6, 7, 8, 9, 10}, 0},
-		"hosts for a second stripe": {slices.Repeat([]int{3}, 11), []topology.NodeID{7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23, 24}, 0},
+		"spare host runs":        {[]int{3, 3, 3, 3, 3, 3}, []topology.NodeID{7, 8}, 0},
+		"spare host has stopped": {[]int{3, 3, 3, 3, 3, 3}, []topology.NodeID{7, 8, 9}, 0},
+		"most hosts have stopped": {
+			[]int{3, 3, 3, 3, 3, 3}, []topology.NodeID{1, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18}, 0,
+		},
+		"new host":                 {[]int{3, 3, 3, 3, 3}, []topology.NodeID{7, 8, 9}, 10},
+		"spare node of the source": {[]int{3, 4, 3, 3, 3}, []topology.NodeID{5, 6, 7, 8, 9, 10}, 0},
+		"hosts for a second stripe": {
+			slices.Repeat([]int{3}, 11),
+			[]topology.NodeID{7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23, 24}, 0,
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newHostFixture(t, wideHostProfile, scenario.hostSizes...)

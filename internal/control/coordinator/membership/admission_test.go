@@ -52,8 +52,11 @@ func TestAdmissionOfUnknownNodes(t *testing.T) {
 			return nil
 		})
 		f.MustEditMap(func(editor mapstore.Editor) error {
-			reply := &liveness.ProbeReply{Info: cluster.NodeInfo{ID: 2, Name: test.name, Roles: listed.Roles}, DiskIdentity: test.disk}
-			require.ErrorIs(t, admitNode(editor, mapstore.IndexNameHolders(editor.Map), nil, reply), test.expected, description)
+			reply := &liveness.ProbeReply{
+				Info: cluster.NodeInfo{ID: 2, Name: test.name, Roles: listed.Roles}, DiskIdentity: test.disk,
+			}
+			require.ErrorIs(t, admitNode(editor, mapstore.IndexNameHolders(editor.Map), nil, reply), test.expected,
+				description)
 			return nil
 		})
 	}
@@ -64,7 +67,8 @@ func TestNameIsHeldWhileItsRunningHolderReportsIt(t *testing.T) {
 	holder := cluster.NodeInfo{ID: holderID, Name: "first", Address: "a:1"}
 	f := roottest.New(t, cluster.Node{NodeInfo: holder, State: cluster.NodeUp})
 	f.MustEditMap(func(editor mapstore.Editor) error {
-		return ClaimName(editor, mapstore.IndexNameHolders(editor.Map), cluster.NodeInfo{ID: knownID, Name: "second", Address: "b:1"})
+		return ClaimName(editor, mapstore.IndexNameHolders(editor.Map),
+			cluster.NodeInfo{ID: knownID, Name: "second", Address: "b:1"})
 	})
 	for _, test := range []struct {
 		claimerID    topology.NodeID
@@ -79,7 +83,9 @@ func TestNameIsHeldWhileItsRunningHolderReportsIt(t *testing.T) {
 		f.MustEditMap(func(editor mapstore.Editor) error {
 			holder.Name = test.reportedName
 			reply := &liveness.ProbeReply{Info: cluster.NodeInfo{ID: test.claimerID, Name: "first", Address: "b:1"}}
-			require.ErrorIs(t, admitNode(editor, mapstore.IndexNameHolders(editor.Map), &liveness.ProbeReply{Info: holder}, reply), test.expected, "%+v", test)
+			require.ErrorIs(t,
+				admitNode(editor, mapstore.IndexNameHolders(editor.Map), &liveness.ProbeReply{Info: holder},
+					reply), test.expected, "%+v", test)
 			return nil
 		})
 	}
@@ -112,13 +118,17 @@ func TestOnlyANewNodeReplacesTheHolderOfItsName(t *testing.T) {
 	const holderID, knownID, newID topology.NodeID = 1, 2, 3
 	for _, reason := range []cluster.DownReason{cluster.NoAnswer, cluster.DiskFailed} {
 		for _, claimerID := range []topology.NodeID{knownID, newID} {
-			holder := cluster.Node{NodeInfo: cluster.NodeInfo{ID: holderID, Name: "voter"}, DownReason: reason, Epoch: 1}
+			holder := cluster.Node{
+				NodeInfo: cluster.NodeInfo{ID: holderID, Name: "voter"}, DownReason: reason, Epoch: 1,
+			}
 			f := roottest.New(t, holder)
 			f.MustEditMap(func(editor mapstore.Editor) error {
-				return ClaimName(editor, mapstore.IndexNameHolders(editor.Map), cluster.NodeInfo{ID: knownID, Name: "storage"})
+				return ClaimName(editor, mapstore.IndexNameHolders(editor.Map),
+					cluster.NodeInfo{ID: knownID, Name: "storage"})
 			})
 			nodes := f.MustEditMap(func(editor mapstore.Editor) error {
-				return ClaimName(editor, mapstore.IndexNameHolders(editor.Map), cluster.NodeInfo{ID: claimerID, Name: "voter"})
+				return ClaimName(editor, mapstore.IndexNameHolders(editor.Map),
+					cluster.NodeInfo{ID: claimerID, Name: "voter"})
 			}).Nodes
 			require.Equal(t, "voter", nodes[claimerID].Name)
 			if claimerID == knownID {
@@ -133,7 +143,10 @@ func TestOnlyANewNodeReplacesTheHolderOfItsName(t *testing.T) {
 }
 
 func TestChangedLabelsAwaitConfirmation(t *testing.T) {
-	recorded := cluster.Node{NodeInfo: cluster.NodeInfo{ID: 1, Name: "n1", Incarnation: 1, Rack: "r1", Cohort: "old"}, State: cluster.NodeUp, Epoch: 1}
+	recorded := cluster.Node{
+		NodeInfo: cluster.NodeInfo{ID: 1, Name: "n1", Incarnation: 1, Rack: "r1", Cohort: "old"}, State: cluster.NodeUp,
+		Epoch: 1,
+	}
 	for name, id := range map[string]topology.NodeID{"restarted node": 1, "empty disk under the same name": 2} {
 		t.Run(name, func(t *testing.T) {
 			info := cluster.NodeInfo{ID: id, Name: "n1", Incarnation: 2, Rack: "r2", Cohort: "new"}
@@ -148,7 +161,9 @@ func TestChangedLabelsAwaitConfirmation(t *testing.T) {
 			}
 
 			node = f.MustEditMap(func(editor mapstore.Editor) error {
-				require.ErrorIs(t, confirmLabels(editor, map[topology.NodeID]cluster.NodeLabels{id: {Rack: "r2", Cohort: "other"}}), errkind.Conflict)
+				require.ErrorIs(t,
+					confirmLabels(editor,
+						map[topology.NodeID]cluster.NodeLabels{id: {Rack: "r2", Cohort: "other"}}), errkind.Conflict)
 				return confirmLabels(editor, map[topology.NodeID]cluster.NodeLabels{id: info.GetLabels()})
 			}).Nodes[id]
 			require.Equal(t, info.GetLabels(), node.GetLabels())
@@ -190,8 +205,9 @@ func TestLateRackWhoseNamesKnownNodesHaveTakenKeepsRackToleranceRequired(t *test
 	nodes := make([]cluster.Node, rackCount*rackSize)
 	for index := range nodes {
 		nodes[index] = cluster.Node{Epoch: 1, State: cluster.NodeUp, NodeInfo: cluster.NodeInfo{
-			ID: topology.NodeID(index + 1), Name: fmt.Sprintf("node%d", index), Address: fmt.Sprintf("host%d:7100", index),
-			Rack: fmt.Sprintf("rack%d", index/rackSize), Roles: []config.Role{config.RoleStorage},
+			ID: topology.NodeID(index + 1), Name: fmt.Sprintf("node%d", index),
+			Address: fmt.Sprintf("host%d:7100", index),
+			Rack:    fmt.Sprintf("rack%d", index/rackSize), Roles: []config.Role{config.RoleStorage},
 		}}
 	}
 	f := roottest.NewWithNodes(t, nodes...)
@@ -212,12 +228,14 @@ func TestLossOfStorageRoleKeepsTheRequiredRackTolerance(t *testing.T) {
 	clusterMap := &cluster.Map{Nodes: map[topology.NodeID]cluster.Node{}}
 	clusterMap.FailureDomain = placement.RackDomain
 	for id := topology.NodeID(1); id <= 15; id++ {
-		clusterMap.Nodes[id] = mapstore.ApplyInfo(cluster.Node{}, cluster.NodeInfo{ID: id, Rack: fmt.Sprint("r", int(id)%5), Roles: []config.Role{config.RoleStorage}})
+		clusterMap.Nodes[id] = mapstore.ApplyInfo(cluster.Node{},
+			cluster.NodeInfo{ID: id, Rack: fmt.Sprint("r", int(id)%5), Roles: []config.Role{config.RoleStorage}})
 	}
 	info := clusterMap.Nodes[1].NodeInfo
 	info.Roles = []config.Role{config.RoleGateway}
 	for restartCount := range 3 {
-		require.True(t, clusterMap.CanPlaceProfile(erasure.Profile{DataCount: 12, ParityCount: 3}), "after %d restarts", restartCount)
+		require.True(t, clusterMap.CanPlaceProfile(erasure.Profile{DataCount: 12, ParityCount: 3}), "after %d restarts",
+			restartCount)
 		info.Incarnation++
 		clusterMap.Nodes[1] = mapstore.ApplyInfo(clusterMap.Nodes[1], info)
 	}
@@ -226,7 +244,9 @@ func TestLossOfStorageRoleKeepsTheRequiredRackTolerance(t *testing.T) {
 func TestNamesakeWithoutStorageRoleCountsAsFormerStorageNode(t *testing.T) {
 	for _, isDraining := range []bool{false, true} {
 		info := cluster.NodeInfo{ID: 1, Name: "n1", Roles: []config.Role{config.RoleStorage}}
-		fixture := roottest.New(t, cluster.Node{NodeInfo: info, State: cluster.NodeDown, Epoch: 1, Intent: cluster.NodeIntent{IsDraining: isDraining}})
+		fixture := roottest.New(t, cluster.Node{
+			NodeInfo: info, State: cluster.NodeDown, Epoch: 1, Intent: cluster.NodeIntent{IsDraining: isDraining},
+		})
 		info.ID, info.Roles = 2, []config.Role{config.RoleGateway}
 		clusterMap := fixture.MustEditMap(func(editor mapstore.Editor) error {
 			return ClaimName(editor, mapstore.IndexNameHolders(editor.Map), info)

@@ -45,7 +45,8 @@ func newHostFixture(t *testing.T, profile erasure.Profile, hostSizes ...int) hos
 			for range nodeCount {
 				id++
 				info := cluster.NodeInfo{
-					ID: id, Name: fmt.Sprint("n", id), Address: getHostAddress(hostIndex, id), Rack: "r0", Cohort: "c0", Roles: []config.Role{config.RoleStorage},
+					ID: id, Name: fmt.Sprint("n", id), Address: getHostAddress(hostIndex, id), Rack: "r0", Cohort: "c0",
+					Roles: []config.Role{config.RoleStorage},
 				}
 				editor.PutNode(cluster.Node{State: cluster.NodeUp, NodeInfo: info, Epoch: 1})
 			}
@@ -212,7 +213,9 @@ func TestChangeOfHostNarrowsTheTargetOfAWaveAndKeepsItsState(t *testing.T) {
 		for _, nextID := range []topology.NodeID{4, 99} {
 			f := newHostFixture(t, narrowHostProfile, 3, 3, 3, 3, 3)
 			startWave(f.Fixture, wideHostProfile)
-			f.MustEditMap(func(editor mapstore.Editor) error { return wave.ApplyState(editor, wave.StateRequest{State: state}) })
+			f.MustEditMap(func(editor mapstore.Editor) error {
+				return wave.ApplyState(editor, wave.StateRequest{State: state})
+			})
 			current := f.moveNode(4, nextID, 0)
 			requireHostTolerantWrites(t, current)
 			require.Equal(t, state, current.Wave.State)
@@ -233,7 +236,9 @@ func TestSwapOfStoppedNodesKeepsThePolicy(t *testing.T) {
 }
 
 func TestNewAddressesOfAllHostsKeepThePolicy(t *testing.T) {
-	for profile, hostSizes := range map[erasure.Profile][]int{narrowHostProfile: {8, 8}, wideHostProfile: {4, 3, 3, 3, 2}} {
+	for profile, hostSizes := range map[erasure.Profile][]int{
+		narrowHostProfile: {8, 8}, wideHostProfile: {4, 3, 3, 3, 2},
+	} {
 		f := newHostFixture(t, profile, hostSizes...)
 		for id := range f.initialMap.Nodes {
 			f.stopNodes(id)
@@ -278,7 +283,9 @@ func TestNewAddressOfAHostRefusesNoNodeAndKeepsThePolicy(t *testing.T) {
 		"failover":                 {failoverID: 4},
 		"late detection":           {detectionID: 4},
 	} {
-		for profile, hostSizes := range map[erasure.Profile][]int{narrowHostProfile: {8, 8}, wideHostProfile: {8, 4, 4, 4}} {
+		for profile, hostSizes := range map[erasure.Profile][]int{
+			narrowHostProfile: {8, 8}, wideHostProfile: {8, 4, 4, 4},
+		} {
 			t.Run(fmt.Sprint(name, " at ", profile), func(t *testing.T) {
 				f := newHostFixture(t, profile, hostSizes...)
 				if scenario.detectionID != 0 {
@@ -367,7 +374,9 @@ func TestChangeOfHostToTheNewAddressOfAStoppedHostKeepsTheHostToleranceOfWrites(
 }
 
 func TestChangeOfHostWhileAThirdHostHasTwoAddressesKeepsTheHostToleranceOfWrites(t *testing.T) {
-	for name, stoppedIDs := range map[string][]topology.NodeID{"running destination": nil, "stopped destination": {1, 2, 3}} {
+	for name, stoppedIDs := range map[string][]topology.NodeID{
+		"running destination": nil, "stopped destination": {1, 2, 3},
+	} {
 		t.Run(name, func(t *testing.T) {
 			f := newHostFixture(t, wideHostProfile, 3, 3, 4, 3, 3)
 			f.stopNodes(append(stoppedIDs, 7, 8, 9, 10)...)
@@ -407,7 +416,8 @@ func TestSwapThatStartsTheMovedNodesFirstKeepsThePolicy(t *testing.T) {
 			for _, hostIndex := range []int{firstHostIndex, 1 - firstHostIndex} {
 				f.moveNode(movedIDs[hostIndex], movedIDs[hostIndex], 1-hostIndex)
 			}
-			requirePolicyFits(t, f.restartNodes(otherIDs...), "hosts %v, first move from host %d", hostSizes, firstHostIndex)
+			requirePolicyFits(t, f.restartNodes(otherIDs...), "hosts %v, first move from host %d", hostSizes,
+				firstHostIndex)
 		}
 	}
 }
@@ -444,8 +454,8 @@ func TestAddedDiskOnAStoppedDestinationKeepsTheHostToleranceOfWrites(t *testing.
 
 var hostMoveSeedCount = flag.Int("seeds", 400, "number of seeds of TestHostMoveProperties")
 
-// TestHostMoveProperties stops hosts, moves disks, changes addresses and the leader, and registers the nodes in a random order.
-// The nodes of odd seeds declare no host.
+// TestHostMoveProperties stops hosts, moves disks, changes addresses and the leader, and registers the nodes in a
+// random order. The nodes of odd seeds declare no host.
 func TestHostMoveProperties(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
@@ -455,7 +465,9 @@ func TestHostMoveProperties(t *testing.T) {
 	for seed := range uint64(seedCount) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 3))
-			sizes := [][]int{{3, 3, 3, 3, 3}, {3, 4, 3, 3, 3}, {4, 4, 4, 4}, {5, 5, 5}, {3, 3, 3, 3, 2, 2}}[random.IntN(5)]
+			sizes := [][]int{
+				{3, 3, 3, 3, 3}, {3, 4, 3, 3, 3}, {4, 4, 4, 4}, {5, 5, 5}, {3, 3, 3, 3, 2, 2},
+			}[random.IntN(5)]
 			f, hostIndexes := newHostFixture(t, wideHostProfile, sizes...), map[topology.NodeID]int{}
 			for hostIndex, size := range sizes {
 				for range size {
@@ -472,7 +484,9 @@ func TestHostMoveProperties(t *testing.T) {
 				return chunkCount >= wideHostProfile.GetWidth()
 			}
 			wasTolerant, stoppedHosts := canPlaceStripe(), random.Perm(len(sizes))[:2]
-			stopped := slices.DeleteFunc(slices.Sorted(maps.Keys(hostIndexes)), func(id topology.NodeID) bool { return !slices.Contains(stoppedHosts, hostIndexes[id]) })
+			stopped := slices.DeleteFunc(slices.Sorted(maps.Keys(hostIndexes)), func(id topology.NodeID) bool {
+				return !slices.Contains(stoppedHosts, hostIndexes[id])
+			})
 			f.stopNodes(stopped...)
 			for range random.IntN(4) {
 				hostIndexes[stopped[random.IntN(len(stopped))]] = stoppedHosts[random.IntN(2)]
@@ -507,6 +521,7 @@ func TestHostMoveProperties(t *testing.T) {
 		})
 	}
 	if lostCount+needlessCount > 0 {
-		t.Errorf("of %d seeds, %d lose the host tolerance of writes, and %d narrow them needlessly", seedCount, lostCount, needlessCount)
+		t.Errorf("of %d seeds, %d lose the host tolerance of writes, and %d narrow them needlessly", seedCount,
+			lostCount, needlessCount)
 	}
 }

@@ -58,7 +58,9 @@ func initializeCluster(
 			return request.Settings.Validate()
 		})
 	}
-	return tablet.Update(ctx, leader, id, mapstore.LockKey, func(transaction *tablet.Transaction) (metadata.Empty, error) {
+	return tablet.Update(ctx, leader, id, mapstore.LockKey, func(
+		transaction *tablet.Transaction,
+	) (metadata.Empty, error) {
 		return metadata.Empty{}, writeFirstMap(transaction)
 	})
 }

@@ -51,13 +51,15 @@ func ApplyIntents(editor mapstore.Editor, request IntentRequest) error {
 			return errkind.NotFound.Errorf("node %s does not exist", id)
 		}
 		if intent.IsRemoved {
-			if node.State = cluster.NodeReplaced; node.IsPlannedOutage() {
+			node.State = cluster.NodeReplaced
+			if node.IsPlannedOutage() {
 				node.DownReason = 0
 			}
 			removedTable.Put(editor.Transaction, table.AppendInteger(nil, id), node.Name)
 		}
 		if request.MaintenanceDuration > 0 {
-			intent.MaintenanceExpiry = editor.Transaction.GetTime().Add(request.MaintenanceDuration).Add(time.Second - 1).Unix()
+			intent.MaintenanceExpiry = editor.Transaction.GetTime().Add(
+				request.MaintenanceDuration).Add(time.Second - 1).Unix()
 		}
 		node.Intent = intent
 		editor.PutNode(node)
@@ -72,7 +74,8 @@ func ApplyIntents(editor mapstore.Editor, request IntentRequest) error {
 func refuseRemovedNode(editor mapstore.Editor, id topology.NodeID) error {
 	name, isRemoved, err := removedTable.Get(editor.Transaction, table.AppendInteger(nil, id))
 	if isRemoved {
-		return ErrNodeRemoved.Errorf("node %s has been removed from the cluster: empty its directory to join as a new node", name)
+		return ErrNodeRemoved.Errorf("node %s has been removed from the cluster: empty its directory to join as a "+
+			"new node", name)
 	}
 	return err
 }

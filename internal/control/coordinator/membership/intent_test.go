@@ -21,7 +21,8 @@ import (
 func removeNode(f roottest.Fixture, node cluster.Node) cluster.Node {
 	return f.MustEditMap(func(editor mapstore.Editor) error {
 		return ApplyIntents(editor, IntentRequest{
-			Expected: map[topology.NodeID]cluster.NodeIntent{node.ID: node.Intent}, Next: map[topology.NodeID]cluster.NodeIntent{node.ID: {IsRemoved: true}},
+			Expected: map[topology.NodeID]cluster.NodeIntent{node.ID: node.Intent},
+			Next:     map[topology.NodeID]cluster.NodeIntent{node.ID: {IsRemoved: true}},
 		})
 	}).Nodes[node.ID]
 }
@@ -43,27 +44,40 @@ func TestMemberThatIsPublishedAfterItsPurgeIsReplaced(t *testing.T) {
 }
 
 func TestMaintenanceExpiryIsSetByTheRoot(t *testing.T) {
-	clusterMap := roottest.New(t, cluster.Node{NodeInfo: cluster.NodeInfo{ID: 1}}).MustEditMap(func(editor mapstore.Editor) error {
-		return ApplyIntents(editor, IntentRequest{Next: map[topology.NodeID]cluster.NodeIntent{1: {MaintenanceExpiry: 1}}, MaintenanceDuration: time.Hour})
+	clusterMap := roottest.New(t, cluster.Node{
+		NodeInfo: cluster.NodeInfo{ID: 1},
+	}).MustEditMap(func(editor mapstore.Editor) error {
+		return ApplyIntents(editor, IntentRequest{
+			Next: map[topology.NodeID]cluster.NodeIntent{1: {MaintenanceExpiry: 1}}, MaintenanceDuration: time.Hour,
+		})
 	})
-	require.WithinDuration(t, time.Now().Add(time.Hour), time.Unix(clusterMap.Nodes[1].Intent.MaintenanceExpiry, 0), time.Minute)
+	require.WithinDuration(t, time.Now().Add(time.Hour), time.Unix(clusterMap.Nodes[1].Intent.MaintenanceExpiry, 0),
+		time.Minute)
 }
 
 func TestReplacedNodeMayReturnBeforeOrAfterItsPurge(t *testing.T) {
-	node := cluster.Node{NodeInfo: cluster.NodeInfo{ID: 1, Name: "replaced", Roles: []config.Role{config.RoleStorage}}, State: cluster.NodeReplaced, Epoch: 5}
+	node := cluster.Node{
+		NodeInfo: cluster.NodeInfo{ID: 1, Name: "replaced", Roles: []config.Role{config.RoleStorage}},
+		State:    cluster.NodeReplaced, Epoch: 5,
+	}
 	purge := func(editor mapstore.Editor) error {
 		purgeNodes(editor, []cluster.Node{node})
 		return nil
 	}
 	f := roottest.New(t, node)
 	require.Empty(t, f.MustEditMap(purge).Nodes)
-	require.Equal(t, node, f.MustEditMap(func(editor mapstore.Editor) error { return reinsertPurgedMember(editor, node.GetPeer()) }).Nodes[1])
+	require.Equal(t, node, f.MustEditMap(func(editor mapstore.Editor) error {
+		return reinsertPurgedMember(editor, node.GetPeer())
+	}).Nodes[1])
 	require.Empty(t, f.MustEditMap(purge).Nodes)
 	f.MustEditMap(func(editor mapstore.Editor) error {
-		holders, reply := mapstore.IndexNameHolders(editor.Map), &liveness.ProbeReply{Info: node.NodeInfo, DiskIdentity: liveness.DiskIdentity{HasJoined: true}}
+		holders, reply := mapstore.IndexNameHolders(editor.Map), &liveness.ProbeReply{
+			Info: node.NodeInfo, DiskIdentity: liveness.DiskIdentity{HasJoined: true},
+		}
 		return errors.Join(admitNode(editor, holders, nil, reply), ClaimName(editor, holders, node.NodeInfo))
 	})
-	require.Equal(t, cluster.Node{NodeInfo: node.NodeInfo, State: cluster.NodeUp, Epoch: 6}, f.MustEditMap(purge).Nodes[1])
+	require.Equal(t, cluster.Node{NodeInfo: node.NodeInfo, State: cluster.NodeUp, Epoch: 6},
+		f.MustEditMap(purge).Nodes[1])
 }
 
 func TestRemovalRevokesOnlyACertificateThatNoOtherNodeHas(t *testing.T) {

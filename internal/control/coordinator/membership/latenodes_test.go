@@ -26,11 +26,13 @@ func (f hostFixture) applyIntent(t *testing.T, id topology.NodeID, intent cluste
 		for _, node := range editor.Nodes {
 			expected[node.ID] = node.Intent
 		}
-		return ApplyIntents(editor, IntentRequest{Expected: expected, Next: map[topology.NodeID]cluster.NodeIntent{id: intent}})
+		return ApplyIntents(editor,
+			IntentRequest{Expected: expected, Next: map[topology.NodeID]cluster.NodeIntent{id: intent}})
 	})
 }
 
-// newLateNodeFixture has hosts of 4, 3, 4, 3 and 3 nodes. The third has a new address, at which its node 11 has yet to register.
+// newLateNodeFixture has hosts of 4, 3, 4, 3 and 3 nodes. The third has a new address, at which its node 11 has yet to
+// register.
 func newLateNodeFixture(t *testing.T, hasDeclaredHosts bool) hostFixture {
 	f := newHostFixture(t, wideHostProfile, 4, 3, 4, 3, 3)
 	if hasDeclaredHosts {
@@ -106,16 +108,20 @@ func TestDownNodesAdmitRemovalsAndWavesWhoseHostToleranceDoesNotDependOnThem(t *
 		// The first of downIDs is removed.
 		downIDs []topology.NodeID
 	}{
-		"spare nodes":               {[]int{4, 4, 4, 4, 4}, []topology.NodeID{1, 5, 9}},
-		"dead disks on two hosts":   {[]int{4, 3, 3, 3, 3}, []topology.NodeID{1, 5}},
-		"spare host":                {[]int{3, 3, 3, 3, 3, 3}, []topology.NodeID{1, 4, 7}},
-		"dead host":                 {[]int{3, 3, 3, 3, 3, 3}, []topology.NodeID{1, 2, 3}},
-		"one node on each host":     {slices.Repeat([]int{1}, 16), []topology.NodeID{1, 2, 3}},
-		"hosts for a second stripe": {slices.Repeat([]int{3}, 11), []topology.NodeID{1, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22}},
+		"spare nodes":             {[]int{4, 4, 4, 4, 4}, []topology.NodeID{1, 5, 9}},
+		"dead disks on two hosts": {[]int{4, 3, 3, 3, 3}, []topology.NodeID{1, 5}},
+		"spare host":              {[]int{3, 3, 3, 3, 3, 3}, []topology.NodeID{1, 4, 7}},
+		"dead host":               {[]int{3, 3, 3, 3, 3, 3}, []topology.NodeID{1, 2, 3}},
+		"one node on each host":   {slices.Repeat([]int{1}, 16), []topology.NodeID{1, 2, 3}},
+		"hosts for a second stripe": {
+			slices.Repeat([]int{3}, 11),
+			[]topology.NodeID{1, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22},
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newHostFixture(t, narrowHostProfile, scenario.hostSizes...)
-			_, err := reconfig.PlanWave(f.stopNodes(scenario.downIDs...), cluster.WaveRequest{Profile: wideHostProfile}, time.Now())
+			_, err := reconfig.PlanWave(f.stopNodes(scenario.downIDs...), cluster.WaveRequest{Profile: wideHostProfile},
+				time.Now())
 			require.NoError(t, err, "merge")
 
 			f = newHostFixture(t, wideHostProfile, scenario.hostSizes...)
@@ -144,7 +150,8 @@ func TestJointRemovalDoesNotCountALateNodeOfAChangedHost(t *testing.T) {
 			}
 			applyJointIntent := func(firstID, secondID topology.NodeID) error {
 				return f.EditMap(t.Context(), func(editor mapstore.Editor) error {
-					return ApplyIntents(editor, IntentRequest{Next: map[topology.NodeID]cluster.NodeIntent{firstID: intent, secondID: intent}})
+					return ApplyIntents(editor,
+						IntentRequest{Next: map[topology.NodeID]cluster.NodeIntent{firstID: intent, secondID: intent}})
 				})
 			}
 			require.ErrorIs(t, applyJointIntent(12, 5), errkind.Conflict)
@@ -184,7 +191,8 @@ func TestJointRemovalBesideLateNodesOfUndeclaredHostsKeepsTheHostToleranceOfWrit
 				f.moveNode(id+5, id+5, 11)
 			}
 			f.MustEditMap(func(editor mapstore.Editor) error {
-				return ApplyIntents(editor, IntentRequest{Next: map[topology.NodeID]cluster.NodeIntent{12: intent, 17: intent, 5: intent}})
+				return ApplyIntents(editor,
+					IntentRequest{Next: map[topology.NodeID]cluster.NodeIntent{12: intent, 17: intent, 5: intent}})
 			})
 			requireHostTolerantWrites(t, f.moveNode(11, 11, 10))
 			current := f.moveNode(16, 16, 11)
@@ -204,7 +212,9 @@ func TestUndeclaredHostAtTwoAddressesRaisesTheFailureDomainUntilItIsLowered(t *t
 	}
 	requireHostTolerantWrites(t, current)
 	require.Equal(t, erasure.Profile{DataCount: 3, ParityCount: 3}, getFittedProfile(current, "c0"))
-	requirePolicyFits(t, f.MustEditMap(func(editor mapstore.Editor) error { return protection.ApplyFailureDomain(editor, placement.NodeDomain) }))
+	requirePolicyFits(t, f.MustEditMap(func(editor mapstore.Editor) error {
+		return protection.ApplyFailureDomain(editor, placement.NodeDomain)
+	}))
 }
 
 func TestNewCohortDoesNotCountAHostWithTwoAddressesTwice(t *testing.T) {
@@ -244,7 +254,9 @@ func TestNewCohortDoesNotCountAHostWithTwoAddressesTwice(t *testing.T) {
 }
 
 func TestCancelledSplitDuringAnOutageKeepsTheRackTolerantProfile(t *testing.T) {
-	for name, downIDs := range map[string][]topology.NodeID{"no host": nil, "one host": {16, 17}, "three hosts": {10, 11, 12, 13, 16, 17}} {
+	for name, downIDs := range map[string][]topology.NodeID{
+		"no host": nil, "one host": {16, 17}, "three hosts": {10, 11, 12, 13, 16, 17},
+	} {
 		t.Run(name, func(t *testing.T) {
 			f := newHostFixture(t, wideHostProfile, 3, 3, 3, 2, 2, 2, 2, 3, 3)
 			f.MustEditMap(func(editor mapstore.Editor) error {

@@ -178,7 +178,9 @@ func (history *mountHistory) startServer(serverIndex int) error {
 			return fmt.Errorf("server %s has changed the files of node %s", name, node.id)
 		}
 	}
-	for _, kind := range []error{nil, shardstore.ErrMissingSuperblock, shardstore.ErrForeignSuperblock, ErrUnformattedNode} {
+	for _, kind := range []error{
+		nil, shardstore.ErrMissingSuperblock, shardstore.ErrForeignSuperblock, ErrUnformattedNode,
+	} {
 		if errors.Is(err, kind) {
 			history.counts[fmt.Sprint(kind)]++
 		}
@@ -201,7 +203,8 @@ func (history *mountHistory) startServer(serverIndex int) error {
 func (history *mountHistory) verifyNames() error {
 	holders := mapstore.IndexNameHolders(history.editor.Map)
 	for _, node := range history.nodes {
-		if name := history.editor.Nodes[node.id].Name; holders[name].ID != node.id || !slices.Contains(history.names, name) {
+		if name := history.editor.Nodes[node.id].Name; holders[name].ID != node.id ||
+			!slices.Contains(history.names, name) {
 			return fmt.Errorf("node %s holds no name: %+v", node.id, history.editor.Nodes[node.id])
 		}
 	}
@@ -301,11 +304,14 @@ func TestRandomMountsAdmitOnlyCompleteNodes(t *testing.T) {
 		var violation error
 		err := tablet.UpdateLocally(t.Context(), leader, "", func(transaction *tablet.Transaction) error {
 			emptyMap := new(cluster.Map).ApplyDelta(cluster.Delta{
-				Config: &cluster.Config{Settings: metadata.NewDefaultSettings(), InitializationID: mountInitializationID},
+				Config: &cluster.Config{
+					Settings: metadata.NewDefaultSettings(), InitializationID: mountInitializationID,
+				},
 			})
 			history := &mountHistory{
-				random: rand.New(rand.NewPCG(seed, 0)), editor: mapstore.Editor{Map: emptyMap, Transaction: transaction},
-				names: []string{"n0", "n1", "n2"}, counts: counts,
+				random: rand.New(rand.NewPCG(seed, 0)),
+				editor: mapstore.Editor{Map: emptyMap, Transaction: transaction},
+				names:  []string{"n0", "n1", "n2"}, counts: counts,
 			}
 			violation = history.runSteps()
 			return errRollback

@@ -25,13 +25,17 @@ func newWideWaveFixture(t *testing.T, labels cluster.NodeLabels) roottest.Fixtur
 	f := roottest.New(t, cluster.Node{})
 	f.MustEditMap(func(editor mapstore.Editor) error {
 		for index := range 15 {
-			info := cluster.NodeInfo{ID: topology.NodeID(index + 1), Rack: fmt.Sprint("r", index/3), Cohort: "c0", Roles: []config.Role{config.RoleStorage}}
+			info := cluster.NodeInfo{
+				ID: topology.NodeID(index + 1), Rack: fmt.Sprint("r", index/3), Cohort: "c0",
+				Roles: []config.Role{config.RoleStorage},
+			}
 			editor.PutNode(cluster.Node{NodeInfo: info, State: cluster.NodeUp, UnconfirmedLabels: &labels})
 		}
 		return nil
 	})
 	f.MustEditMap(func(editor mapstore.Editor) error {
-		next, err := reconfig.PlanWave(editor.Map, cluster.WaveRequest{Profile: erasure.Profile{DataCount: 12, ParityCount: 3}}, time.Now())
+		next, err := reconfig.PlanWave(editor.Map,
+			cluster.WaveRequest{Profile: erasure.Profile{DataCount: 12, ParityCount: 3}}, time.Now())
 		editor.PutConfig(next)
 		return err
 	})
@@ -63,20 +67,26 @@ func TestNodeThatEntersAFrozenCohortGetsItsProfile(t *testing.T) {
 	f := newWideWaveFixture(t, labels)
 	f.MustEditMap(func(editor mapstore.Editor) error {
 		next := editor.Config
-		next.Policies = map[string]cluster.Policy{"c0": editor.GetPolicy("c0"), "frozen": {Profile: narrow, IsFrozen: true}}
+		next.Policies = map[string]cluster.Policy{
+			"c0": editor.GetPolicy("c0"), "frozen": {Profile: narrow, IsFrozen: true},
+		}
 		editor.PutConfig(next)
 		return nil
 	})
 	clusterMap := f.MustEditMap(func(editor mapstore.Editor) error {
 		return confirmLabels(editor, map[topology.NodeID]cluster.NodeLabels{1: labels})
 	})
-	volume := volumemeta.Volume{Profile: clusterMap.GetPolicy("c0").Profile, Shards: []volumemeta.Shard{{Node: 1}, {Node: 2}}}
+	volume := volumemeta.Volume{
+		Profile: clusterMap.GetPolicy("c0").Profile, Shards: []volumemeta.Shard{{Node: 1}, {Node: 2}},
+	}
 	require.Equal(t, narrow, clusterMap.GetTargetProfile(&volume))
 }
 
 func TestNewCohortKeepsTheRackToleranceOfWrites(t *testing.T) {
 	narrow, wide := erasure.Profile{DataCount: 6, ParityCount: 3}, erasure.Profile{DataCount: 12, ParityCount: 3}
-	joining := cluster.NodeInfo{ID: 17, Name: "n17", Rack: "new", Cohort: "young", Roles: []config.Role{config.RoleStorage}}
+	joining := cluster.NodeInfo{
+		ID: 17, Name: "n17", Rack: "new", Cohort: "young", Roles: []config.Role{config.RoleStorage},
+	}
 	arrivals := map[string]func(mapstore.Editor) error{
 		"registration": func(editor mapstore.Editor) error {
 			return ClaimName(editor, mapstore.IndexNameHolders(editor.Map), joining)
@@ -91,11 +101,18 @@ func TestNewCohortKeepsTheRackToleranceOfWrites(t *testing.T) {
 				f := roottest.New(t, cluster.Node{})
 				f.MustEditMap(func(editor mapstore.Editor) error {
 					for index := range 15 {
-						info := cluster.NodeInfo{ID: topology.NodeID(index + 1), Rack: fmt.Sprint("r", index%rackCount), Cohort: "old", Roles: joining.Roles}
-						editor.PutNode(cluster.Node{NodeInfo: info, State: cluster.NodeUp, UnconfirmedLabels: new(joining.GetLabels())})
+						info := cluster.NodeInfo{
+							ID: topology.NodeID(index + 1), Rack: fmt.Sprint("r", index%rackCount), Cohort: "old",
+							Roles: joining.Roles,
+						}
+						editor.PutNode(cluster.Node{
+							NodeInfo: info, State: cluster.NodeUp, UnconfirmedLabels: new(joining.GetLabels()),
+						})
 					}
 					next := editor.Config
-					next.Settings.DefaultProfile, next.Policies = wide, map[string]cluster.Policy{"old": {Profile: narrow}}
+					next.Settings.DefaultProfile, next.Policies = wide, map[string]cluster.Policy{
+						"old": {Profile: narrow},
+					}
 					editor.PutConfig(next)
 					return nil
 				})
@@ -110,7 +127,10 @@ func TestNodeThatEntersAFrozenCohortLeavesOtherVolumesFrozen(t *testing.T) {
 	f := newWideWaveFixture(t, labels)
 	f.MustEditMap(func(editor mapstore.Editor) error {
 		next, member := editor.Config, editor.Nodes[2]
-		next.Policies = map[string]cluster.Policy{"c0": editor.GetPolicy("c0"), "frozen": {Profile: erasure.Profile{DataCount: 6, ParityCount: 2}, IsFrozen: true}}
+		next.Policies = map[string]cluster.Policy{
+			"c0":     editor.GetPolicy("c0"),
+			"frozen": {Profile: erasure.Profile{DataCount: 6, ParityCount: 2}, IsFrozen: true},
+		}
 		member.Cohort = "frozen"
 		editor.PutConfig(next)
 		editor.PutNode(member)
@@ -140,9 +160,12 @@ func TestCohortThatReturnsFromADrainKeepsItsProfileAndRackTolerance(t *testing.T
 	roles := []config.Role{config.RoleStorage}
 	setDraining := func(isDraining bool, isSelected func(cluster.Node) bool) func(mapstore.Editor) error {
 		return func(editor mapstore.Editor) error {
-			request := IntentRequest{Expected: map[topology.NodeID]cluster.NodeIntent{}, Next: map[topology.NodeID]cluster.NodeIntent{}}
+			request := IntentRequest{
+				Expected: map[topology.NodeID]cluster.NodeIntent{}, Next: map[topology.NodeID]cluster.NodeIntent{},
+			}
 			for id, node := range editor.Nodes {
-				if request.Expected[id] = node.Intent; isSelected(node) {
+				request.Expected[id] = node.Intent
+				if isSelected(node) {
 					request.Next[id] = cluster.NodeIntent{IsDraining: isDraining}
 				}
 			}
@@ -153,7 +176,8 @@ func TestCohortThatReturnsFromADrainKeepsItsProfileAndRackTolerance(t *testing.T
 	arrivals := map[string]func(mapstore.Editor) error{
 		"cancelled drain": setDraining(false, isYoung),
 		"registration": func(editor mapstore.Editor) error {
-			return ClaimName(editor, mapstore.IndexNameHolders(editor.Map), cluster.NodeInfo{ID: 99, Name: "n99", Rack: "r0", Cohort: "young", Roles: roles})
+			return ClaimName(editor, mapstore.IndexNameHolders(editor.Map),
+				cluster.NodeInfo{ID: 99, Name: "n99", Rack: "r0", Cohort: "young", Roles: roles})
 		},
 	}
 	for arrival, addNode := range arrivals {
@@ -167,14 +191,22 @@ func TestCohortThatReturnsFromADrainKeepsItsProfileAndRackTolerance(t *testing.T
 			"rack drained meanwhile": {5, "r4", narrow},
 		} {
 			t.Run(arrival+", "+name, func(t *testing.T) {
-				f := roottest.New(t, cluster.Node{NodeInfo: cluster.NodeInfo{ID: 50, Rack: "r0", Cohort: "young", Roles: roles}, State: cluster.NodeUp})
+				f := roottest.New(t, cluster.Node{
+					NodeInfo: cluster.NodeInfo{ID: 50, Rack: "r0", Cohort: "young", Roles: roles},
+					State:    cluster.NodeUp,
+				})
 				f.MustEditMap(func(editor mapstore.Editor) error {
 					for index := range 20 {
-						info := cluster.NodeInfo{ID: topology.NodeID(index + 1), Rack: fmt.Sprint("r", index%test.rackCount), Cohort: "old", Roles: roles}
+						info := cluster.NodeInfo{
+							ID: topology.NodeID(index + 1), Rack: fmt.Sprint("r", index%test.rackCount), Cohort: "old",
+							Roles: roles,
+						}
 						editor.PutNode(cluster.Node{NodeInfo: info, State: cluster.NodeUp})
 					}
 					next := editor.Config
-					next.Settings.DefaultProfile, next.Policies = wide, map[string]cluster.Policy{"old": {Profile: narrow}}
+					next.Settings.DefaultProfile, next.Policies = wide, map[string]cluster.Policy{
+						"old": {Profile: narrow},
+					}
 					editor.PutConfig(next)
 					return nil
 				})
@@ -200,12 +232,15 @@ func TestNewCohortIsNarrowedOnlyAsFarAsTheFailureDomainRequires(t *testing.T) {
 			f.MustEditMap(func(editor mapstore.Editor) error {
 				for index := range 32 {
 					info := cluster.NodeInfo{
-						ID: topology.NodeID(index + 1), Rack: fmt.Sprint("r", index%4), Cohort: []string{"former", "another"}[index/16], Roles: []config.Role{config.RoleStorage},
+						ID: topology.NodeID(index + 1), Rack: fmt.Sprint("r", index%4),
+						Cohort: []string{"former", "another"}[index/16], Roles: []config.Role{config.RoleStorage},
 					}
 					editor.PutNode(cluster.Node{NodeInfo: info, State: cluster.NodeUp, UnconfirmedLabels: &labels})
 				}
 				next := editor.Config
-				next.Settings.DefaultProfile, next.Policies = wide, map[string]cluster.Policy{"former": {Profile: test.former}, "another": {Profile: test.other}}
+				next.Settings.DefaultProfile, next.Policies = wide, map[string]cluster.Policy{
+					"former": {Profile: test.former}, "another": {Profile: test.other},
+				}
 				editor.PutConfig(next)
 				return nil
 			})

@@ -41,7 +41,8 @@ func (r *Registrar) purgeReplacedNodes(ctx context.Context, clusterMap *cluster.
 		return err
 	}
 	usage, err := reporting.CollectNodeUsage(ctx, r.root.Client, clusterMap)
-	if nodes = slices.DeleteFunc(nodes, func(node cluster.Node) bool { return usage.Nodes[node.ID].ShardCount > 0 }); err != nil || len(nodes) == 0 {
+	nodes = slices.DeleteFunc(nodes, func(node cluster.Node) bool { return usage.Nodes[node.ID].ShardCount > 0 })
+	if err != nil || len(nodes) == 0 {
 		return errors.Join(err, clock.Sleep(ctx, time.Duration(len(clusterMap.Nodes))*purgeIntervalPerNode))
 	}
 	return r.root.EditMap(ctx, func(editor mapstore.Editor) error {
@@ -68,7 +69,8 @@ func purgeNodes(editor mapstore.Editor, checked []cluster.Node) {
 
 // findNode returns the record of the node id from the map, or else from replacedTable.
 func findNode(editor mapstore.Editor, id topology.NodeID) (node cluster.Node, exists bool, err error) {
-	if node, exists = editor.Nodes[id]; exists {
+	node, exists = editor.Nodes[id]
+	if exists {
 		return node, true, nil
 	}
 	return replacedTable.Get(editor.Transaction, table.AppendInteger(nil, id))
@@ -84,7 +86,9 @@ func reinsertPurgedMember(editor mapstore.Editor, member topology.Peer) error {
 	replaced, isReplaced, replacedErr := findNode(editor, member.ID)
 	if isRemoved {
 		info := cluster.NodeInfo{ID: member.ID, Name: name, Address: member.Address}
-		editor.PutNode(cluster.Node{NodeInfo: info, State: cluster.NodeReplaced, Intent: cluster.NodeIntent{IsRemoved: true}})
+		editor.PutNode(cluster.Node{
+			NodeInfo: info, State: cluster.NodeReplaced, Intent: cluster.NodeIntent{IsRemoved: true},
+		})
 	} else if isReplaced {
 		editor.PutNode(replaced)
 	}

@@ -49,7 +49,8 @@ type registrationResults struct {
 	Failures         nodeErrors
 }
 
-// formerAddressTimeout is how long the recorded address of a node that is not down must be unresponsive before it can change.
+// formerAddressTimeout is how long the recorded address of a node that is not down must be unresponsive before it can
+// change.
 const formerAddressTimeout = 10 * time.Second
 
 // ErrDuplicateNode refuses the registration of a server whose node ID another running server has.
@@ -83,7 +84,9 @@ func RegisterDelegateHandlers(server *rpc.Server, client *mapclient.Client) {
 	CountExpectedBytes.Handle(server, relay.countExpectedBytes)
 }
 
-func (relay *registrationRelay) relayRegistration(ctx context.Context, peer topology.Peer) (cluster.InitializationID, error) {
+func (relay *registrationRelay) relayRegistration(
+	ctx context.Context, peer topology.Peer,
+) (cluster.InitializationID, error) {
 	registerPeers := func(ctx context.Context, peers []applicant) (registrationResults, error) {
 		return registerNodesMethod.Call(ctx, relay.client.Router, metadata.RootTablet, peers)
 	}
@@ -108,7 +111,9 @@ func (r *Registrar) registerNodes(ctx context.Context, peers []applicant) (regis
 	peers = slices.DeleteFunc(slices.Clone(peers), func(peer applicant) bool { return refusals[peer.Address] != nil })
 	nodes := make([]cluster.Node, len(peers))
 	for index, peer := range peers {
-		nodes[index] = cluster.Node{NodeInfo: cluster.NodeInfo{ID: peer.ID, Address: peer.Address}, State: cluster.NodeUp}
+		nodes[index] = cluster.Node{
+			NodeInfo: cluster.NodeInfo{ID: peer.ID, Address: peer.Address}, State: cluster.NodeUp,
+		}
 	}
 	startedAt := time.Now()
 	r.monitor.ProbeNodes(ctx, clusterMap, nodes, liveness.ProbeTimeout+liveness.RoundTimeout)
@@ -159,12 +164,13 @@ func registerPeer(
 	return nil
 }
 
-// checkAddressChanges refuses each of peers whose ID may belong to a running server at another address. A copy of that server's
-// directory would otherwise replace it, and lack what it has stored and acknowledged since.
+// checkAddressChanges refuses each of peers whose ID may belong to a running server at another address. A copy of that
+// server's directory would otherwise replace it, and lack what it has stored and acknowledged since.
 func (r *Registrar) checkAddressChanges(ctx context.Context, clusterMap *cluster.Map, peers []applicant) nodeErrors {
 	recorded := map[string]cluster.Node{}
 	for _, peer := range peers {
-		if node, exists := clusterMap.Nodes[peer.ID]; exists && liveness.IsMonitored(node) && node.Address != peer.Address {
+		if node, exists := clusterMap.Nodes[peer.ID]; exists && liveness.IsMonitored(node) &&
+			node.Address != peer.Address {
 			recorded[peer.Address] = node
 		}
 	}

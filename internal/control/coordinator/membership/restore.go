@@ -49,15 +49,21 @@ func ParseRemovedNodeRecord(record tablet.Record) (id topology.NodeID, isRemoved
 	return topology.NodeID(table.GetFinalInteger(record.Key)), true
 }
 
-func finishRestore(ctx context.Context, leader *tablet.Leader, id tablet.RequestID, request RestoredMap) (metadata.Empty, error) {
+func finishRestore(
+	ctx context.Context, leader *tablet.Leader, id tablet.RequestID, request RestoredMap,
+) (metadata.Empty, error) {
 	if err := leader.CheckRestoreEpoch(uint32(new(cluster.Map).ApplyDelta(request.Map).Restore.Epoch)); err != nil {
 		return metadata.Empty{}, err
 	}
-	return tablet.Update(ctx, leader, id, mapstore.LockKey, func(transaction *tablet.Transaction) (metadata.Empty, error) {
+	return tablet.Update(ctx, leader, id, mapstore.LockKey, func(
+		transaction *tablet.Transaction,
+	) (metadata.Empty, error) {
 		if _, exists, err := mapstore.ReadConfig(transaction); exists || err != nil {
 			return metadata.Empty{}, cmp.Or(err, errkind.Conflict.Errorf("the cluster is already initialized"))
 		}
-		return metadata.Empty{}, mapstore.ApplyEdit(new(cluster.Map).ApplyDelta(request.Map), transaction, func(editor mapstore.Editor) error {
+		return metadata.Empty{}, mapstore.ApplyEdit(new(cluster.Map).ApplyDelta(request.Map), transaction, func(
+			editor mapstore.Editor,
+		) error {
 			return putRestoredMap(editor, request.ReachedNodes)
 		})
 	})
@@ -67,7 +73,8 @@ func finishRestore(ctx context.Context, leader *tablet.Leader, id tablet.Request
 func refuseInterruptedRestore(leader *tablet.Leader, reader tablet.Reader) error {
 	_, exists, err := mapstore.ReadConfig(reader)
 	if err == nil && !exists && leader.GetRestoreEpoch() > 0 {
-		return errkind.Conflict.Errorf("a restore of the metadata has not finished: if it was interrupted, empty the metadata servers and restore again")
+		return errkind.Conflict.Errorf("a restore of the metadata has not finished: if it was interrupted, empty " +
+			"the metadata servers and restore again")
 	}
 	return err
 }
@@ -112,7 +119,8 @@ func releaseQuarantine(editor mapstore.Editor, request ReleaseRequest) error {
 	}
 	for _, node := range editor.ListNodes(editor.Restore.IsUnsurveyed) {
 		if request.HasUnreadableObjects && !slices.Contains(request.CheckedNodes, node.ID) {
-			return errkind.Conflict.Errorf("node %s has registered during the checks of the release: repeat the command", node.Name)
+			return errkind.Conflict.Errorf("node %s has registered during the checks of the release: repeat the "+
+				"command", node.Name)
 		}
 	}
 	next := editor.Config
@@ -125,21 +133,26 @@ func releaseQuarantine(editor mapstore.Editor, request ReleaseRequest) error {
 
 // Methods of every node that serve a restore.
 const (
-	// AnnounceNode tells a seed about a storage node that the root has stopped probing. A backup may not list that node.
+	// AnnounceNode tells a seed about a storage node that the root has stopped probing. A backup may not list that
+	// node.
 	AnnounceNode rpc.Method[topology.Peer, metadata.Empty] = "restore.AnnounceNode"
 	// InspectNode fails if the node's disk does.
 	InspectNode rpc.Method[metadata.Empty, RestoreState] = "restore.InspectNode"
-	// BeginRestore records the epoch on the node's disk. It fails unless the epoch is new to the node, and the node has no replica.
+	// BeginRestore records the epoch on the node's disk. It fails unless the epoch is new to the node, and the node has
+	// no replica.
 	BeginRestore rpc.Method[volumemeta.RestoreEpoch, metadata.Empty] = "restore.Begin"
 )
 
-// ErrEpochBegun means that an earlier BeginRestore has claimed the metadata server for the same epoch, and has written no replica yet.
+// ErrEpochBegun means that an earlier BeginRestore has claimed the metadata server for the same epoch, and has written
+// no replica yet.
 const ErrEpochBegun errkind.Kind = "restore epoch begun"
 
-// AnnouncementPeriod is the time within which running seeds have heard of every running storage node that can reach one of them.
+// AnnouncementPeriod is the time within which running seeds have heard of every running storage node that can reach one
+// of them.
 const AnnouncementPeriod = 8 * time.Second
 
-// RestoreOutageTimeout is how long a restore that has claimed the metadata servers waits for a node or a tablet. It covers a reboot.
+// RestoreOutageTimeout is how long a restore that has claimed the metadata servers waits for a node or a tablet. It
+// covers a reboot.
 const RestoreOutageTimeout = 10 * time.Minute
 
 // RestoreState is what a restore needs to know about a node.

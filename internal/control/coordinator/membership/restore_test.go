@@ -32,7 +32,10 @@ import (
 func TestRestoreGivesRunningNodesNewEpochs(t *testing.T) {
 	info := cluster.NodeInfo{ID: 1, Name: "n1", Incarnation: 7}
 	leader := tablettest.StartLeader(t)
-	backup := cluster.Delta{Config: &cluster.Config{Settings: metadata.NewDefaultSettings()}, Nodes: []cluster.Node{{NodeInfo: info, State: cluster.NodeUp, Epoch: 3}}}
+	backup := cluster.Delta{
+		Config: &cluster.Config{Settings: metadata.NewDefaultSettings()},
+		Nodes:  []cluster.Node{{NodeInfo: info, State: cluster.NodeUp, Epoch: 3}},
+	}
 	_, err := finishRestore(t.Context(), leader, tablet.RequestID{}, RestoredMap{backup, []cluster.NodeInfo{info}})
 	require.NoError(t, err)
 	restored, err := mapstore.New().ViewMap(t.Context(), leader)
@@ -41,12 +44,16 @@ func TestRestoreGivesRunningNodesNewEpochs(t *testing.T) {
 }
 
 // restoreMap reaches all nodes of backup except missingIDs, as changeInfo leaves them.
-func restoreMap(t *testing.T, backup *cluster.Map, changeInfo func(*cluster.NodeInfo), missingIDs ...topology.NodeID) *cluster.Map {
+func restoreMap(
+	t *testing.T, backup *cluster.Map, changeInfo func(*cluster.NodeInfo), missingIDs ...topology.NodeID,
+) *cluster.Map {
 	return restoreEarlierMap(t, backup, backup, changeInfo, missingIDs...)
 }
 
 // restoreEarlierMap is restoreMap for the nodes of latest.
-func restoreEarlierMap(t *testing.T, backup, latest *cluster.Map, changeInfo func(*cluster.NodeInfo), missingIDs ...topology.NodeID) *cluster.Map {
+func restoreEarlierMap(
+	t *testing.T, backup, latest *cluster.Map, changeInfo func(*cluster.NodeInfo), missingIDs ...topology.NodeID,
+) *cluster.Map {
 	adopted := backup.Config
 	adopted.AdoptProtectionRecords([]cluster.ProtectionRecord{latest.GetProtectionRecord()})
 	request := RestoredMap{Map: cluster.Delta{Config: &adopted, Nodes: slices.Collect(maps.Values(backup.Nodes))}}
@@ -77,14 +84,17 @@ func TestRestoreKeepsTheHostToleranceOfWritesAfterAChangeOfHost(t *testing.T) {
 	for _, nextID := range []topology.NodeID{4, 99} {
 		for _, missingIDs := range [][]topology.NodeID{nil, {1, 2}, {5, 6}, {7, 8, 9}} {
 			restored := restoreMap(t, backup, newHostChange(nextID, 0), missingIDs...)
-			require.Equal(t, narrowHostProfile, getFittedProfile(restored, "c0"), "disk %s without %v", nextID, missingIDs)
+			require.Equal(t, narrowHostProfile, getFittedProfile(restored, "c0"), "disk %s without %v", nextID,
+				missingIDs)
 		}
 		requirePolicyFits(t, restoreMap(t, backup, newHostChange(nextID, 5)))
 	}
 }
 
 func TestRestoreAfterNewAddressesOfAllHostsKeepsThePolicy(t *testing.T) {
-	for profile, hostSizes := range map[erasure.Profile][]int{narrowHostProfile: {8, 8}, wideHostProfile: {3, 3, 3, 3, 3}} {
+	for profile, hostSizes := range map[erasure.Profile][]int{
+		narrowHostProfile: {8, 8}, wideHostProfile: {3, 3, 3, 3, 3},
+	} {
 		// The offset 1 gives each host the former address of another one.
 		for _, offset := range []int{1, 10} {
 			for _, missingIDs := range [][]topology.NodeID{nil, {4}, {4, 5, 6}, {1, 9, 15}} {
@@ -111,7 +121,9 @@ func TestRestoreWithMissingNodesOfUndeclaredHostsKeepsThePolicyOnceTheyRegister(
 		restored := restoreMap(t, backup, shiftAddress, missingIDs...)
 		requireHostTolerantWrites(t, restored)
 		require.Empty(t, restored.Policies)
-		requirePolicyFits(t, restored.PreviewNodes(missingIDs, func(node *cluster.Node) { shiftAddress(&node.NodeInfo) }))
+		requirePolicyFits(t, restored.PreviewNodes(missingIDs, func(node *cluster.Node) {
+			shiftAddress(&node.NodeInfo)
+		}))
 	}
 }
 
@@ -119,7 +131,8 @@ func TestRestoreNarrowsOnlyAWaveThatAChangeOfHostMakesIntolerant(t *testing.T) {
 	for _, state := range []cluster.WaveState{cluster.WaveRunning, cluster.WavePaused} {
 		backup := *newHostFixture(t, narrowHostProfile, 3, 3, 3, 3, 3).initialMap
 		var err error
-		backup.Config, err = reconfig.PlanWave(&backup, cluster.WaveRequest{Profile: wideHostProfile, Verify: true}, time.Now())
+		backup.Config, err = reconfig.PlanWave(&backup, cluster.WaveRequest{Profile: wideHostProfile, Verify: true},
+			time.Now())
 		require.NoError(t, err)
 		require.NoError(t, reconfig.SetWaveState(&backup, state))
 
@@ -136,13 +149,16 @@ func TestRestoreNarrowsOnlyAWaveThatAChangeOfHostMakesIntolerant(t *testing.T) {
 }
 
 func TestRestoreKeepsAHostToleranceThatLaterNodesGave(t *testing.T) {
-	backup, latest := newHostFixture(t, wideHostProfile, 3, 3, 3, 3).initialMap, newHostFixture(t, wideHostProfile, 3, 3, 3, 3, 3).initialMap
-	require.Equal(t, narrowHostProfile, getFittedProfile(restoreEarlierMap(t, backup, latest, newHostChange(4, 0)), "c0"))
+	backup, latest := newHostFixture(t, wideHostProfile, 3, 3, 3, 3).initialMap, newHostFixture(t, wideHostProfile, 3,
+		3, 3, 3, 3).initialMap
+	require.Equal(t, narrowHostProfile,
+		getFittedProfile(restoreEarlierMap(t, backup, latest, newHostChange(4, 0)), "c0"))
 	requirePolicyFits(t, restoreEarlierMap(t, backup, latest, newHostChange(4, 1)))
 }
 
 func TestRestoreCountsNoHostTwiceForLaterNodes(t *testing.T) {
-	backup, latest := newHostFixture(t, narrowHostProfile, 8, 5).initialMap, newHostFixture(t, narrowHostProfile, 8, 8).initialMap
+	backup, latest := newHostFixture(t, narrowHostProfile, 8, 5).initialMap, newHostFixture(t, narrowHostProfile, 8,
+		8).initialMap
 	requirePolicyFits(t, restoreEarlierMap(t, backup, latest, func(info *cluster.NodeInfo) {
 		info.Address = getHostAddress(10+int(info.ID-1)/8, info.ID)
 	}), "new addresses")
@@ -165,7 +181,8 @@ func TestRestoreNarrowsACohortThatJoinedAfterTheBackup(t *testing.T) {
 		request.Map.Config.Settings.DefaultProfile = wide
 		for index := range 40 {
 			info := cluster.NodeInfo{
-				ID: topology.NodeID(index + 1), Name: fmt.Sprint("n", index), Rack: fmt.Sprint("r", index%rackCount), Cohort: "young", Roles: []config.Role{config.RoleStorage},
+				ID: topology.NodeID(index + 1), Name: fmt.Sprint("n", index), Rack: fmt.Sprint("r", index%rackCount),
+				Cohort: "young", Roles: []config.Role{config.RoleStorage},
 			}
 			if index < 20 {
 				info.Cohort = "old"
@@ -186,7 +203,8 @@ func TestRestoreNarrowsACohortThatJoinedAfterTheBackup(t *testing.T) {
 func TestQuarantineResumesForNodeThatGainsStorageRole(t *testing.T) {
 	endpoint := rpctest.StartEndpoint(t, rpctest.NewCredentials(t), topology.Peer{ID: 1})
 	var reply atomic.Pointer[liveness.ProbeReply]
-	liveness.ProbeNode.Handle(endpoint.Server, func(context.Context, liveness.ProbeRequest) (liveness.ProbeReply, error) { return *reply.Load(), nil })
+	liveness.ProbeNode.Handle(endpoint.Server,
+		func(context.Context, liveness.ProbeRequest) (liveness.ProbeReply, error) { return *reply.Load(), nil })
 	deadline := time.Now().Add(5 * time.Minute)
 	gatewayInfo := cluster.NodeInfo{ID: 1, Name: "n1", Incarnation: 1, Roles: []config.Role{config.RoleGateway}}
 	storageInfo := cluster.NodeInfo{ID: 1, Name: "n1", Incarnation: 2, Roles: []config.Role{config.RoleStorage}}
@@ -210,10 +228,16 @@ func TestQuarantineResumesForNodeThatGainsStorageRole(t *testing.T) {
 				editor.PutConfig(next)
 				return nil
 			})
-			require.False(t, fixture.MustEditMap(func(editor mapstore.Editor) error { return putRestoredMap(editor, test.reachedNodes) }).Restore.HasQuarantine)
+			require.False(t, fixture.MustEditMap(func(
+				editor mapstore.Editor,
+			) error {
+				return putRestoredMap(editor, test.reachedNodes)
+			}).Restore.HasQuarantine)
 			test.returning.Incarnation = 3
 			if isProbedFirst {
-				reply.Store(&liveness.ProbeReply{Info: test.returning, DiskIdentity: liveness.DiskIdentity{HasJoined: true}})
+				reply.Store(&liveness.ProbeReply{
+					Info: test.returning, DiskIdentity: liveness.DiskIdentity{HasJoined: true},
+				})
 				fixture.Client = mapclient.New(endpoint.Client, nil)
 				m := liveness.NewMonitor(t.Context(), fixture.Root, rootlineage.NewLedger(fixture.Store))
 				for fixture.GetMap().Nodes[1].Incarnation != test.returning.Incarnation {
@@ -223,12 +247,14 @@ func TestQuarantineResumesForNodeThatGainsStorageRole(t *testing.T) {
 				}
 			} else {
 				fixture.MustEditMap(func(editor mapstore.Editor) error {
-					editor.ResumeQuarantineIfUnsurveyed(mapstore.ApplyInfo(editor.Nodes[test.returning.ID], test.returning))
+					editor.ResumeQuarantineIfUnsurveyed(
+						mapstore.ApplyInfo(editor.Nodes[test.returning.ID], test.returning))
 					return nil
 				})
 			}
 			clusterMap := fixture.GetMap()
-			assert.Equal(t, test.isQuarantineExpected, clusterMap.Restore.HasQuarantine, "%s, isProbedFirst %t", name, isProbedFirst)
+			assert.Equal(t, test.isQuarantineExpected, clusterMap.Restore.HasQuarantine, "%s, isProbedFirst %t", name,
+				isProbedFirst)
 		}
 	}
 }

@@ -36,7 +36,8 @@ func publishTablets(editor mapstore.Editor, publications []mapclient.Publication
 			editor.PutTablet(recorded)
 			continue
 		}
-		if publication.RestoreEpoch != editor.Restore.Epoch || entry.MembershipIndex <= max(editor.Tablets[entry.ID].MembershipIndex, publishedIndexes[entry.ID]) {
+		if publication.RestoreEpoch != editor.Restore.Epoch ||
+			entry.MembershipIndex <= max(editor.Tablets[entry.ID].MembershipIndex, publishedIndexes[entry.ID]) {
 			continue
 		}
 		publishedIndexes[entry.ID] = entry.MembershipIndex
@@ -75,7 +76,8 @@ func (r *Registrar) createTablets(ctx context.Context, clusterMap *cluster.Map) 
 		bootstraps.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, bootstrapTimeout)
 			defer cancel()
-			if err := tablet.BootstrapInEpoch(ctx, r.root.Client.RPC, id, entry.Members, r.root.Leader.GetRestoreEpoch()); err != nil {
+			if err := tablet.BootstrapInEpoch(ctx, r.root.Client.RPC, id, entry.Members,
+				r.root.Leader.GetRestoreEpoch()); err != nil {
 				return err
 			}
 			mutex.Lock()

@@ -114,7 +114,10 @@ func RegisterDelegateHandlers(server *rpc.Server, client *mapclient.Client) {
 // ListTasks returns the periodic work of the publisher, which does not need the cluster time.
 func (publisher *Publisher) ListTasks() []mapstore.Task {
 	return []mapstore.Task{
-		{Description: "store the failure domain on the nodes", Interval: protectionCheckInterval, Run: publisher.publishProtection},
+		{
+			Description: "store the failure domain on the nodes", Interval: protectionCheckInterval,
+			Run: publisher.publishProtection,
+		},
 		{Description: "activate the format level", Interval: levelCheckInterval, Run: publisher.activateLevel},
 	}
 }
@@ -169,7 +172,8 @@ func (publisher *Publisher) publishRecords(
 		case result != nil:
 			failure = cmp.Or(failure, result.err)
 		}
-		if isCurrent && attempt.delegate == delegate && (result == nil || time.Since(result.endedAt) < protectionRetryInterval) {
+		if isCurrent && attempt.delegate == delegate &&
+			(result == nil || time.Since(result.endedAt) < protectionRetryInterval) {
 			publisher.attempts[node.ID] = attempt
 		} else {
 			groups[delegate] = append(groups[delegate], node)
@@ -197,7 +201,8 @@ func (publisher *Publisher) startCall(
 	go func() {
 		ctx, cancel := context.WithTimeout(ctx, 2*protectionTimeout)
 		defer cancel()
-		storedIDs, err := liveness.CallDelegate(ctx, publisher.root.Client, delegate, relayProtectionMethod, relayProtection, update)
+		storedIDs, err := liveness.CallDelegate(ctx, publisher.root.Client, delegate, relayProtectionMethod,
+			relayProtection, update)
 		if err == nil && len(storedIDs) < len(nodes) {
 			err = fmt.Errorf("%d of %d nodes have stored the record", len(storedIDs), len(nodes))
 		}
@@ -206,7 +211,9 @@ func (publisher *Publisher) startCall(
 }
 
 // relayProtection calls all nodes at once, as their probes do.
-func relayProtection(ctx context.Context, client *mapclient.Client, update protectionUpdate) ([]topology.NodeID, error) {
+func relayProtection(
+	ctx context.Context, client *mapclient.Client, update protectionUpdate,
+) ([]topology.NodeID, error) {
 	ctx, cancel := context.WithTimeout(ctx, protectionTimeout)
 	defer cancel()
 	storedIDs := make([]topology.NodeID, len(update.Nodes))
@@ -232,7 +239,9 @@ func (publisher *Publisher) publishProtection(ctx context.Context, clusterMap *c
 	return publisher.publishRecords(ctx, clusterMap, publisher.monitor.ListDelegates(clusterMap))
 }
 
-func (publisher *Publisher) listPendingProtectionNodes(ctx context.Context, _ metadata.Empty) ([]topology.NodeID, error) {
+func (publisher *Publisher) listPendingProtectionNodes(
+	ctx context.Context, _ metadata.Empty,
+) ([]topology.NodeID, error) {
 	clusterMap, err := publisher.root.ViewMap(ctx)
 	if err != nil {
 		return nil, err

@@ -27,7 +27,9 @@ func TestProtectionRecordWaitsForNoStalledCall(t *testing.T) {
 	client := mapclient.New(working.Client, nil)
 	RegisterDelegateHandlers(working.Server, client)
 	var runningCount, storedChangeCount atomic.Int64
-	relayProtectionMethod.Handle(stalled.Server, func(ctx context.Context, _ protectionUpdate) ([]topology.NodeID, error) {
+	relayProtectionMethod.Handle(stalled.Server, func(
+		ctx context.Context, _ protectionUpdate,
+	) ([]topology.NodeID, error) {
 		runningCount.Add(1)
 		defer runningCount.Add(-1)
 		<-ctx.Done()
@@ -47,12 +49,15 @@ func TestProtectionRecordWaitsForNoStalledCall(t *testing.T) {
 			Nodes:   []cluster.Node{{NodeInfo: info, State: cluster.NodeUp}},
 		})
 		require.Eventually(t, func() bool {
-			_ = publisher.publishRecords(t.Context(), clusterMap, liveness.Delegates{liveness.NewDelegate(delegate.Peer)})
+			_ = publisher.publishRecords(t.Context(), clusterMap,
+				liveness.Delegates{liveness.NewDelegate(delegate.Peer)})
 			return isSatisfied(clusterMap)
 		}, time.Minute, time.Millisecond)
 	}
 	publishUntil(1, stalled, func(*cluster.Map) bool { return runningCount.Load() >= 1 })
 	publishUntil(2, stalled, func(*cluster.Map) bool { return runningCount.Load() >= 2 })
-	publishUntil(2, working, func(clusterMap *cluster.Map) bool { return len(publisher.listPendingNodes(clusterMap)) == 0 })
+	publishUntil(2, working, func(clusterMap *cluster.Map) bool {
+		return len(publisher.listPendingNodes(clusterMap)) == 0
+	})
 	require.EqualValues(t, 2, storedChangeCount.Load())
 }

@@ -16,7 +16,8 @@ import (
 	"restripe/internal/tablet/table"
 )
 
-// acceptedLineageTable holds, by tablet ID, the head of the last lineage that the root has accepted. It is not part of the map.
+// acceptedLineageTable holds, by tablet ID, the head of the last lineage that the root has accepted. It is not part of
+// the map.
 const acceptedLineageTable table.Table[storage.Lineage] = 'J'
 
 // movedBytesTable has a single record, the root's storage.Lineage.MovedBytes.
@@ -56,7 +57,8 @@ func (ledger *Ledger) ReadRootLineage(reader tablet.Reader) (storage.Lineage, er
 	return lineage, err
 }
 
-// getIssuerID changes with the quarantine of lost moves, so that the nodes keep refusing the late calls that precede it.
+// getIssuerID changes with the quarantine of lost moves, so that the nodes keep refusing the late calls that precede
+// it.
 func (ledger *Ledger) getIssuerID(restore cluster.Restore) uint64 {
 	if restore.HasLostMoves {
 		return ^ledger.issuerID
@@ -78,13 +80,19 @@ func (ledger *Ledger) confirmLineages(
 		if err != nil {
 			return fencing.LineageConfirmation{}, err
 		}
-		heads, err := acceptClaims(reader, rootLineage.RestoreEpoch, claims, func([]byte, storage.Lineage, int64) { hasNewHead = true })
-		return fencing.LineageConfirmation{RootLineage: rootLineage, Heads: heads, HasLostMoves: loaded.Restore.HasLostMoves}, err
+		heads, err := acceptClaims(reader, rootLineage.RestoreEpoch, claims, func([]byte, storage.Lineage, int64) {
+			hasNewHead = true
+		})
+		return fencing.LineageConfirmation{
+			RootLineage: rootLineage, Heads: heads, HasLostMoves: loaded.Restore.HasLostMoves,
+		}, err
 	})
 	if err != nil || !hasNewHead {
 		return confirmation, err
 	}
-	return tablet.Update(ctx, leader, tablet.RequestID{}, lineageLockKey, func(transaction *tablet.Transaction) (_ fencing.LineageConfirmation, err error) {
+	return tablet.Update(ctx, leader, tablet.RequestID{}, lineageLockKey, func(
+		transaction *tablet.Transaction,
+	) (_ fencing.LineageConfirmation, err error) {
 		root := &confirmation.RootLineage
 		if root.MovedBytes, _, err = movedBytesTable.Get(transaction, nil); err != nil {
 			return confirmation, err
@@ -95,7 +103,9 @@ func (ledger *Ledger) confirmLineages(
 			return confirmation, err
 		}
 		confirmation.HasLostMoves, root.IssuerID = config.Restore.HasLostMoves, ledger.getIssuerID(config.Restore)
-		confirmation.Heads, err = acceptClaims(transaction, root.RestoreEpoch, claims, func(key []byte, head storage.Lineage, addedBytes int64) {
+		confirmation.Heads, err = acceptClaims(transaction, root.RestoreEpoch, claims, func(
+			key []byte, head storage.Lineage, addedBytes int64,
+		) {
 			acceptedLineageTable.Put(transaction, key, head)
 			root.MovedBytes += addedBytes
 		})
@@ -106,7 +116,8 @@ func (ledger *Ledger) confirmLineages(
 
 // acceptClaims returns the head of each claim's tablet after the claims, and calls putHead for each change of a head.
 func acceptClaims(
-	reader tablet.Reader, restoreEpoch uint32, claims []fencing.LineageClaim, putHead func(key []byte, head storage.Lineage, addedBytes int64),
+	reader tablet.Reader, restoreEpoch uint32, claims []fencing.LineageClaim,
+	putHead func(key []byte, head storage.Lineage, addedBytes int64),
 ) (map[tablet.ID]storage.Lineage, error) {
 	heads := map[tablet.ID]storage.Lineage{}
 	for _, claim := range claims {

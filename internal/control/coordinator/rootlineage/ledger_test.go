@@ -35,9 +35,12 @@ func TestRootAcceptsOnlyLineagesThatExtendTheAcceptedOne(t *testing.T) {
 	}
 	setRestoreEpoch(0)
 	require.Equal(t, []bool{true, true}, listVerdicts(newClaim(1, 0), newClaim(2, 0, 70)), "first claims")
-	require.Equal(t, []bool{true, false}, listVerdicts(newClaim(1, 0, 10, 20), newClaim(1, 0, 10, 30)), "two branches in one batch")
-	require.Equal(t, []bool{false, false, false}, listVerdicts(newClaim(1, 0), newClaim(1, 0, 10), newClaim(1, 0, 10, 30, 40, 50)), "second groups")
-	require.Equal(t, []bool{true, true}, listVerdicts(newClaim(1, 0, 10, 20), newClaim(2, 0, 70)), "the real groups afterwards")
+	require.Equal(t, []bool{true, false}, listVerdicts(newClaim(1, 0, 10, 20), newClaim(1, 0, 10, 30)),
+		"two branches in one batch")
+	require.Equal(t, []bool{false, false, false},
+		listVerdicts(newClaim(1, 0), newClaim(1, 0, 10), newClaim(1, 0, 10, 30, 40, 50)), "second groups")
+	require.Equal(t, []bool{true, true}, listVerdicts(newClaim(1, 0, 10, 20), newClaim(2, 0, 70)),
+		"the real groups afterwards")
 
 	setRestoreEpoch(1)
 	require.Equal(t, []bool{false}, listVerdicts(newClaim(1, 0, 10, 20)), "a leader from before the restore")

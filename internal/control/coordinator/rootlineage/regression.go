@@ -12,9 +12,10 @@ import (
 	"restripe/internal/tablet/table"
 )
 
-// Metadata that has lost a move would destroy the only copy of the moved extents as the row of a failed move, or that of a
-// replaced data shard as an orphan. So the count of moved bytes goes from a tablet to the root, and from there to a storage node,
-// before that node frees an old copy. A group that has a lower count than its witness has regressed, and all shard files are then quarantined.
+// Metadata that has lost a move would destroy the only copy of the moved extents as the row of a failed move, or that
+// of a replaced data shard as an orphan. So the count of moved bytes goes from a tablet to the root, and from there to
+// a storage node, before that node frees an old copy. A group that has a lower count than its witness has regressed,
+// and all shard files are then quarantined.
 
 // reportRegression lowers the accepted count of the claim's tablet, so that the same loss is reported once.
 func reportRegression(editor mapstore.Editor, claim fencing.LineageClaim) error {

@@ -23,10 +23,14 @@ type Fixture struct {
 
 // New starts a root with the default settings and node.
 func New(t *testing.T, node cluster.Node) Fixture {
-	f := Fixture{mapstore.Root{Store: mapstore.New(), Leader: tablettest.StartLeader(t), Client: mapclient.New(nil, nil)}, t}
+	f := Fixture{
+		mapstore.Root{Store: mapstore.New(), Leader: tablettest.StartLeader(t), Client: mapclient.New(nil, nil)}, t,
+	}
 	require.NoError(t, tablet.UpdateLocally(t.Context(), f.Leader, "", func(transaction *tablet.Transaction) error {
 		editor := mapstore.Editor{Transaction: transaction}
-		editor.PutConfig(cluster.Config{Settings: metadata.NewDefaultSettings(), ShardAccessKey: storage.NewAccessKey()})
+		editor.PutConfig(cluster.Config{
+			Settings: metadata.NewDefaultSettings(), ShardAccessKey: storage.NewAccessKey(),
+		})
 		editor.PutNode(node)
 		return nil
 	}))

@@ -41,8 +41,8 @@ const (
 	minSweepBatchSize = 32
 	maxSweepBatchSize = 128
 	sweepConcurrency  = 8
-	// maxAwaitedSweepAttempts and sweepRotationTimeout bound the wait for a rotation over many servers. The timeout suffices
-	// for 9 servers whose attempts take 10 seconds each.
+	// maxAwaitedSweepAttempts and sweepRotationTimeout bound the wait for a rotation over many servers. The timeout
+	// suffices for 9 servers whose attempts take 10 seconds each.
 	maxAwaitedSweepAttempts = 16
 	sweepRotationTimeout    = 80 * time.Second
 )
@@ -94,7 +94,8 @@ type sweepFailure struct {
 // isAbandoned reports whether waves and collections no longer wait for the sweep of node. A failure may be that of one
 // server's link, so they wait for an attempt by each server.
 func (failure sweepFailure) isAbandoned(clusterMap *cluster.Map, node cluster.Node) bool {
-	isRotationOver := failure.failureCount >= min(failure.serverCount, maxAwaitedSweepAttempts) || failure.GetDuration() >= sweepRotationTimeout
+	isRotationOver := failure.failureCount >= min(failure.serverCount, maxAwaitedSweepAttempts) ||
+		failure.GetDuration() >= sweepRotationTimeout
 	return failure.IsPersistent() && isRotationOver && failure.attempt.coversEpochs(clusterMap, node)
 }
 
@@ -217,14 +218,15 @@ func (s *Scheduler) addResult(id topology.NodeID, attempt sweepRecord, result sw
 		delete(s.failures, id)
 	} else {
 		failure := s.failures[id]
-		failure.FailureStreak, failure.attempt, failure.message = failure.AddFailure(result.DeletedCount > 0), attempt, result.Failure
+		failure.FailureStreak, failure.attempt, failure.message = failure.AddFailure(
+			result.DeletedCount > 0), attempt, result.Failure
 		failure.failureCount++
 		s.failures[id] = failure
 	}
 }
 
-// selectServer returns primary unless the last sweep of node has failed. Its link to the node may be broken, so the retries
-// rotate over others, and then return to primary.
+// selectServer returns primary unless the last sweep of node has failed. Its link to the node may be broken, so the
+// retries rotate over others, and then return to primary.
 func (s *Scheduler) selectServer(node topology.NodeID, primary topology.Peer, others []topology.Peer) topology.Peer {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -232,7 +234,9 @@ func (s *Scheduler) selectServer(node topology.NodeID, primary topology.Peer, ot
 	if !hasFailed {
 		return primary
 	}
-	servers := append(slices.DeleteFunc(slices.Clone(others), func(peer topology.Peer) bool { return peer == primary }), primary)
+	servers := append(slices.DeleteFunc(slices.Clone(others), func(peer topology.Peer) bool {
+		return peer == primary
+	}), primary)
 	selected := servers[failure.retryCount%len(servers)]
 	failure.retryCount, failure.serverCount = failure.retryCount+1, len(servers)
 	s.failures[node] = failure
@@ -296,7 +300,8 @@ func (s *Scheduler) sweepNodes(ctx context.Context, clusterMap *cluster.Map) err
 	if _, err := s.root.Client.SyncMapToVersion(ctx, clusterMap.Version); err != nil {
 		return err
 	}
-	delegates, otherServers, groups := s.monitor.ListDelegates(clusterMap), s.monitor.ListOtherServers(clusterMap), map[topology.Peer][]cluster.Node{}
+	delegates, otherServers, groups := s.monitor.ListDelegates(clusterMap), s.monitor.ListOtherServers(clusterMap),
+		map[topology.Peer][]cluster.Node{}
 	for _, node := range nodes {
 		primary, _ := delegates.SelectDelegates(node)
 		server := s.selectServer(node.ID, primary, otherServers)
@@ -318,7 +323,8 @@ func (s *Scheduler) sweepNodes(ctx context.Context, clusterMap *cluster.Map) err
 
 // requestSweep has server sweep nodes. The zero peer stands for the coordinator.
 func (s *Scheduler) requestSweep(
-	ctx context.Context, clusterMap *cluster.Map, rootLineage storage.Lineage, server topology.Peer, nodes []cluster.Node,
+	ctx context.Context, clusterMap *cluster.Map, rootLineage storage.Lineage, server topology.Peer,
+	nodes []cluster.Node,
 ) (sweeper.SweepResults, error) {
 	request := sweeper.SweepRequest{MapVersion: clusterMap.Version, RootLineage: rootLineage}
 	for _, node := range nodes {
@@ -335,7 +341,10 @@ func (s *Scheduler) requestSweep(
 }
 
 // sweepBatch stores the finished sweeps, so that the next leader does not repeat them.
-func (s *Scheduler) sweepBatch(ctx context.Context, clusterMap *cluster.Map, rootLineage storage.Lineage, delegate topology.Peer, nodes []cluster.Node) error {
+func (s *Scheduler) sweepBatch(
+	ctx context.Context, clusterMap *cluster.Map, rootLineage storage.Lineage, delegate topology.Peer,
+	nodes []cluster.Node,
+) error {
 	startedAt := s.root.GetTime()
 	results, err := s.requestSweep(ctx, clusterMap, rootLineage, delegate, nodes)
 	if err != nil {
@@ -355,7 +364,9 @@ func (s *Scheduler) sweepBatch(ctx context.Context, clusterMap *cluster.Map, roo
 			nodeErr = fmt.Errorf("node %s: %s", node.Name, result.Failure)
 		}
 	}
-	return errors.Join(nodeErr, tablet.UpdateLocally(ctx, s.root.Leader, "", func(transaction *tablet.Transaction) error {
+	return errors.Join(nodeErr, tablet.UpdateLocally(ctx, s.root.Leader, "", func(
+		transaction *tablet.Transaction,
+	) error {
 		for id, record := range finished {
 			sweepTable.Put(transaction, table.AppendInteger(nil, id), record)
 		}

@@ -16,7 +16,9 @@ import (
 )
 
 func TestCollectionDoesNotAwaitTheSweepsOfLaterRequests(t *testing.T) {
-	f := roottest.New(t, cluster.Node{NodeInfo: cluster.NodeInfo{ID: 1, Roles: []config.Role{config.RoleStorage}}, State: cluster.NodeUp})
+	f := roottest.New(t, cluster.Node{
+		NodeInfo: cluster.NodeInfo{ID: 1, Roles: []config.Role{config.RoleStorage}}, State: cluster.NodeUp,
+	})
 	f.MustEditMap(func(editor mapstore.Editor) error {
 		next := editor.Config
 		next.CollectionEpoch = 2
@@ -32,18 +34,24 @@ func TestCollectionDoesNotAwaitTheSweepsOfLaterRequests(t *testing.T) {
 	}
 }
 
-// simulateSweeps sweeps one node until it is no longer pending. The servers have the IDs 0 to serverCount-1, and each but workingServer
-// fails after attemptDuration.
-func simulateSweeps(t *testing.T, serverCount, workingServer int, attemptDuration time.Duration) (isAbandoned bool, elapsed time.Duration) {
+// simulateSweeps sweeps one node until it is no longer pending. The servers have the IDs 0 to serverCount-1, and each
+// but workingServer fails after attemptDuration.
+func simulateSweeps(
+	t *testing.T, serverCount, workingServer int, attemptDuration time.Duration,
+) (isAbandoned bool, elapsed time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
-		node := cluster.Node{NodeInfo: cluster.NodeInfo{ID: 1000, Roles: []config.Role{config.RoleStorage}}, State: cluster.NodeUp}
+		node := cluster.Node{
+			NodeInfo: cluster.NodeInfo{ID: 1000, Roles: []config.Role{config.RoleStorage}}, State: cluster.NodeUp,
+		}
 		clusterMap := new(cluster.Map).ApplyDelta(cluster.Delta{Nodes: []cluster.Node{node}})
 		clusterMap.CollectionEpoch = 1
 		var others []topology.Peer
 		for id := 1; id < serverCount; id++ {
 			others = append(others, topology.Peer{ID: topology.NodeID(id)})
 		}
-		s, startedAt := Scheduler{records: map[topology.NodeID]sweepRecord{}, failures: map[topology.NodeID]sweepFailure{}}, time.Now()
+		s, startedAt := Scheduler{
+			records: map[topology.NodeID]sweepRecord{}, failures: map[topology.NodeID]sweepFailure{},
+		}, time.Now()
 		for {
 			server := s.selectServer(node.ID, topology.Peer{}, others)
 			// A poll can arrive while the attempt runs.
@@ -51,7 +59,9 @@ func simulateSweeps(t *testing.T, serverCount, workingServer int, attemptDuratio
 				break
 			}
 			require.Less(t, time.Since(startedAt), time.Hour)
-			attempt, result := sweepRecord{StartedAt: time.Now(), NodeGeneration: node.GetGeneration(), CollectionEpoch: 1}, sweeper.SweepResult{}
+			attempt, result := sweepRecord{
+				StartedAt: time.Now(), NodeGeneration: node.GetGeneration(), CollectionEpoch: 1,
+			}, sweeper.SweepResult{}
 			if int(server.ID) != workingServer {
 				time.Sleep(attemptDuration)
 				result.Failure = "injected failure"
@@ -68,7 +78,8 @@ func TestSweepIsPendingUntilTheWorkingServerHasTried(t *testing.T) {
 	for _, attemptDuration := range []time.Duration{time.Second, 5 * time.Second, 10 * time.Second} {
 		for workingServer := range serverCount {
 			isAbandoned, _ := simulateSweeps(t, serverCount, workingServer, attemptDuration)
-			require.False(t, isAbandoned, "server %d works, and the others fail after %s", workingServer, attemptDuration)
+			require.False(t, isAbandoned, "server %d works, and the others fail after %s", workingServer,
+				attemptDuration)
 		}
 	}
 }

@@ -80,7 +80,8 @@ func (counters *waveCounters) getNodeLoad(clusterMap *cluster.Map) (load NodeLoa
 	var total volumemeta.Traffic
 	for _, id := range slices.Sorted(maps.Keys(counters.Nodes)) {
 		node, moved := clusterMap.Nodes[id], counters.Nodes[id].Moved
-		if _, isSelected := clusterMap.Wave.Targets[node.Cohort]; isSelected && node.IsUpStorage() || sumBytes(moved) > 0 {
+		if _, isSelected := clusterMap.Wave.Targets[node.Cohort]; isSelected && node.IsUpStorage() ||
+			sumBytes(moved) > 0 {
 			total, load.NodeCount = total.AddTraffic(moved), load.NodeCount+1
 		}
 		if sumBytes(moved) > sumBytes(load.Busiest) {
@@ -88,7 +89,10 @@ func (counters *waveCounters) getNodeLoad(clusterMap *cluster.Map) (load NodeLoa
 		}
 	}
 	divisor := int64(max(1, load.NodeCount))
-	load.Mean = volumemeta.Traffic{NetworkBytes: total.NetworkBytes / divisor, DiskReadBytes: total.DiskReadBytes / divisor, DiskWriteBytes: total.DiskWriteBytes / divisor}
+	load.Mean = volumemeta.Traffic{
+		NetworkBytes: total.NetworkBytes / divisor, DiskReadBytes: total.DiskReadBytes / divisor,
+		DiskWriteBytes: total.DiskWriteBytes / divisor,
+	}
 	return load
 }
 

@@ -29,7 +29,8 @@ func (tracker *Tracker) PreviewWave(ctx context.Context, request cluster.WaveReq
 	preview.IsWindowClosed = false
 	summary, err := reporting.CollectSummaries(ctx, tracker.root.Client, clusterMap, &preview)
 	return Progress{
-		Window: preview.Settings.ConversionWindow, Wave: preview.Wave, Remaining: summary.Remaining, Backlog: summary.Conversion, ForcedMoveBytes: summary.ForcedMoveBytes,
+		Window: preview.Settings.ConversionWindow, Wave: preview.Wave, Remaining: summary.Remaining,
+		Backlog: summary.Conversion, ForcedMoveBytes: summary.ForcedMoveBytes,
 		Measured:        liveness.ClassTraffic{Scrub: volumemeta.Traffic{DiskReadBytes: summary.ForcedScrubBytes}},
 		Shortfalls:      summary.SpaceDemands.ListShortfalls(tracker.probeFreeSpace(ctx, clusterMap)),
 		MinDuration:     summary.LinkDemands.ComputeMinWaveDuration(clusterMap, summary.Remaining.Minimum.NetworkBytes),
@@ -37,11 +38,13 @@ func (tracker *Tracker) PreviewWave(ctx context.Context, request cluster.WaveReq
 	}, err
 }
 
-// probeFreeSpace describes the storage nodes that are neither lost nor replaced. The map lags and omits small changes of free space, so
-// it serves only for the nodes that do not answer.
+// probeFreeSpace describes the storage nodes that are neither lost nor replaced. The map lags and omits small changes
+// of free space, so it serves only for the nodes that do not answer.
 func (tracker *Tracker) probeFreeSpace(ctx context.Context, clusterMap *cluster.Map) (infos []cluster.NodeInfo) {
 	replies := tracker.monitor.CollectRecentReplies(ctx, clusterMap)
-	for _, node := range clusterMap.ListNodes(func(node cluster.Node) bool { return node.HasRole(config.RoleStorage) && !node.State.NeedsRebuild() }) {
+	for _, node := range clusterMap.ListNodes(func(node cluster.Node) bool {
+		return node.HasRole(config.RoleStorage) && !node.State.NeedsRebuild()
+	}) {
 		if reply, hasReplied := replies[node.ID]; hasReplied {
 			node.NodeInfo = reply.Info
 		}

@@ -25,8 +25,8 @@ import (
 	"restripe/internal/tablet/table"
 )
 
-// Preview returns the progress that a wave would have at its start, and changes nothing. Its Measured.Scrub is an estimate. It runs on the root
-// for the same reason as GetReport.
+// Preview returns the progress that a wave would have at its start, and changes nothing. Its Measured.Scrub is an
+// estimate. It runs on the root for the same reason as GetReport.
 const Preview tablet.Method[cluster.WaveRequest, Progress] = "coordinator.PreviewWave"
 
 const (
@@ -70,7 +70,8 @@ type Progress struct {
 	// EndedAt is zero while the wave is active.
 	EndedAt  time.Time `cbor:"6,keyasint,omitzero"`
 	NodeLoad NodeLoad  `cbor:"7,keyasint"`
-	// CohortBacklogs holds the part of Backlog that has a shard in each cohort. Records format 2 has a field with the key 8.
+	// CohortBacklogs holds the part of Backlog that has a shard in each cohort. Records format 2 has a field with the
+	// key 8.
 	CohortBacklogs map[string]reporting.Backlog `cbor:"11,keyasint,omitempty"`
 	// FinishedCohorts holds the cohorts that have finished while others kept the wave active. It only grows until
 	// a request joins the wave.
@@ -141,7 +142,10 @@ func RegisterHandlers(host *tablet.Host, store *mapstore.Store, lookup leaderter
 // ListTasks returns the periodic work of the tracker.
 func (tracker *Tracker) ListTasks() []mapstore.Task {
 	return []mapstore.Task{
-		{Description: "follow the conversion window", Interval: windowCheckInterval, Run: tracker.followConversionWindow},
+		{
+			Description: "follow the conversion window", Interval: windowCheckInterval,
+			Run: tracker.followConversionWindow,
+		},
 		{Description: "track the wave", Interval: waveCheckInterval, Run: tracker.trackWave},
 	}
 }
@@ -157,13 +161,16 @@ func (tracker *Tracker) StartWave(
 	counters := newWaveCounters(clusterMap, tracker.monitor.CollectRecentReplies(ctx, clusterMap))
 	// The new map wakes trackWave, whose summaries bring it to every tablet.
 	defer tracker.root.Client.TrySyncMap(ctx)
-	return mapstore.UpdateMap(ctx, tracker.root.Store, tracker.root.Leader, id, func(editor mapstore.Editor) (cluster.Wave, error) {
+	return mapstore.UpdateMap(ctx, tracker.root.Store, tracker.root.Leader, id, func(
+		editor mapstore.Editor,
+	) (cluster.Wave, error) {
 		next, err := reconfig.PlanWave(editor.Map, request, editor.Transaction.GetTime())
 		if err != nil {
 			return cluster.Wave{}, err
 		}
 		editor.PutConfig(next)
-		if counters.WaveID = next.Wave.ID; next.Wave.ID != editor.Wave.ID {
+		counters.WaveID = next.Wave.ID
+		if next.Wave.ID != editor.Wave.ID {
 			err := archiveWave(editor)
 			progressTable.Put(editor.Transaction, nil, Progress{})
 			counterTable.Put(editor.Transaction, nil, counters)
@@ -256,7 +263,8 @@ func (tracker *Tracker) trackWave(ctx context.Context, clusterMap *cluster.Map) 
 	if isFinished || !isClean {
 		finishedCohorts = nil
 	}
-	if err := tracker.updateCounters(ctx, clusterMap, isFinished || len(finishedCohorts) > tracker.finishedCohortCount); err != nil {
+	if err := tracker.updateCounters(ctx, clusterMap,
+		isFinished || len(finishedCohorts) > tracker.finishedCohortCount); err != nil {
 		return err
 	}
 	tracker.finishedCohortCount = len(finishedCohorts)
@@ -275,13 +283,17 @@ func (tracker *Tracker) trackWave(ctx context.Context, clusterMap *cluster.Map) 
 	return tracker.waitForNextCheck(ctx, clusterMap)
 }
 
-// advanceCohortPasses returns the backlog of each cohort of the wave, and the unpaused cohorts that have no volume left to
-// wait for. A tablet may have answered under a later map than clusterMap, so the backlogs must not depend on the pause.
-func (tracker *Tracker) advanceCohortPasses(clusterMap *cluster.Map, summary reporting.Summary, now time.Time) (backlogs map[string]reporting.Backlog, finished []string) {
+// advanceCohortPasses returns the backlog of each cohort of the wave, and the unpaused cohorts that have no volume left
+// to wait for. A tablet may have answered under a later map than clusterMap, so the backlogs must not depend on the
+// pause.
+func (tracker *Tracker) advanceCohortPasses(
+	clusterMap *cluster.Map, summary reporting.Summary, now time.Time,
+) (backlogs map[string]reporting.Backlog, finished []string) {
 	backlogs, passes := map[string]reporting.Backlog{}, map[string]wavePass{}
 	for cohort := range clusterMap.Wave.Targets {
 		part, pass := summary.ConversionByCohort[cohort], tracker.cohortPasses[cohort]
-		isComplete := pass.advancePass(clusterMap.Wave, reporting.Summary{Conversion: part.Backlog, OldestUnconverted: part.OldestCreatedAt}, now)
+		isComplete := pass.advancePass(clusterMap.Wave,
+			reporting.Summary{Conversion: part.Backlog, OldestUnconverted: part.OldestCreatedAt}, now)
 		if isComplete && !clusterMap.IsCohortPaused(cohort) {
 			finished = append(finished, cohort)
 		}
@@ -297,10 +309,12 @@ func (tracker *Tracker) recordProgress(ctx context.Context, clusterMap *cluster.
 	isCheckpointDue, hasStored := time.Since(tracker.counters.storedAt) > time.Duration(len(clusterMap.Nodes))*checkpointIntervalPerNode, false
 	err := tracker.root.EditMap(ctx, func(editor mapstore.Editor) error {
 		previous, _, err := progressTable.Get(editor.Transaction, nil)
-		if err != nil || editor.Wave.ID != clusterMap.Wave.ID || editor.Wave.JoinCount != clusterMap.Wave.JoinCount || !editor.Wave.IsActive() {
+		if err != nil || editor.Wave.ID != clusterMap.Wave.ID || editor.Wave.JoinCount != clusterMap.Wave.JoinCount ||
+			!editor.Wave.IsActive() {
 			return err
 		}
-		progress.FinishedCohorts = slices.Compact(slices.Sorted(slices.Values(slices.Concat(previous.FinishedCohorts, progress.FinishedCohorts))))
+		progress.FinishedCohorts = slices.Compact(
+			slices.Sorted(slices.Values(slices.Concat(previous.FinishedCohorts, progress.FinishedCohorts))))
 		if !progress.EndedAt.IsZero() {
 			next := *editor.Map
 			err = reconfig.SetWaveState(&next, cluster.WaveFinished)
@@ -315,7 +329,8 @@ func (tracker *Tracker) recordProgress(ctx context.Context, clusterMap *cluster.
 			return err
 		}
 		progressTable.Put(editor.Transaction, nil, progress)
-		if hasStored = isCheckpointDue; hasStored {
+		hasStored = isCheckpointDue
+		if hasStored {
 			counterTable.Put(editor.Transaction, nil, tracker.counters)
 		}
 		return err
@@ -326,7 +341,8 @@ func (tracker *Tracker) recordProgress(ctx context.Context, clusterMap *cluster.
 	return err
 }
 
-// keepFinishedPolicies keeps a later cancellation of the wave from reverting a request whose unpaused cohorts have all finished.
+// keepFinishedPolicies keeps a later cancellation of the wave from reverting a request whose unpaused cohorts have all
+// finished.
 func keepFinishedPolicies(editor mapstore.Editor, finishedCohorts []string) {
 	next := editor.Config
 	next.Wave.Previous = maps.Clone(next.Wave.Previous)

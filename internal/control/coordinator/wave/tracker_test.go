@@ -22,8 +22,12 @@ func TestCancellationKeepsThePolicyOfFinishedCohorts(t *testing.T) {
 		next := editor.Config
 		next.Wave = cluster.Wave{
 			ID: 1, State: cluster.WaveRunning,
-			Targets:  map[string]erasure.Profile{"paused": {DataCount: 12, ParityCount: 3}, "finished": {DataCount: 12, ParityCount: 3}},
-			Previous: map[string]erasure.Profile{"paused": {DataCount: 6, ParityCount: 3}, "finished": {DataCount: 6, ParityCount: 3}},
+			Targets: map[string]erasure.Profile{
+				"paused": {DataCount: 12, ParityCount: 3}, "finished": {DataCount: 12, ParityCount: 3},
+			},
+			Previous: map[string]erasure.Profile{
+				"paused": {DataCount: 6, ParityCount: 3}, "finished": {DataCount: 6, ParityCount: 3},
+			},
 		}
 		editor.PutConfig(next)
 		return nil
@@ -41,15 +45,25 @@ func TestCancellationKeepsThePolicyOfFinishedCohorts(t *testing.T) {
 
 func TestWaveCountersSpanRestarts(t *testing.T) {
 	newReply := func(incarnation uint64, sentBytes, receivedBytes int64) *liveness.ProbeReply {
-		traffic := liveness.ClassTraffic{Conversion: volumemeta.Traffic{NetworkBytes: sentBytes}, ConversionReceivedBytes: receivedBytes}
+		traffic := liveness.ClassTraffic{
+			Conversion: volumemeta.Traffic{NetworkBytes: sentBytes}, ConversionReceivedBytes: receivedBytes,
+		}
 		return &liveness.ProbeReply{Info: cluster.NodeInfo{Incarnation: incarnation}, Traffic: traffic}
 	}
-	clusterMap := &cluster.Map{Nodes: map[topology.NodeID]cluster.Node{1: {NodeInfo: cluster.NodeInfo{Name: "n1"}}, 2: {NodeInfo: cluster.NodeInfo{Name: "n2"}}}}
-	counters := newWaveCounters(clusterMap, map[topology.NodeID]*liveness.ProbeReply{1: newReply(7, 1000, 0), 2: newReply(8, 0, 1000)})
+	clusterMap := &cluster.Map{
+		Nodes: map[topology.NodeID]cluster.Node{
+			1: {NodeInfo: cluster.NodeInfo{Name: "n1"}}, 2: {NodeInfo: cluster.NodeInfo{Name: "n2"}},
+		},
+	}
+	counters := newWaveCounters(clusterMap,
+		map[topology.NodeID]*liveness.ProbeReply{1: newReply(7, 1000, 0), 2: newReply(8, 0, 1000)})
 	counters.addReplies(map[topology.NodeID]*liveness.ProbeReply{1: newReply(7, 1010, 0), 2: newReply(8, 0, 1010)})
 	counters.addReplies(map[topology.NodeID]*liveness.ProbeReply{1: newReply(7, 1010, 0), 2: newReply(9, 30, 0)})
 	require.EqualValues(t, 40, counters.Measured.Conversion.NetworkBytes)
-	expected := NodeLoad{BusiestName: "n2", Busiest: volumemeta.Traffic{NetworkBytes: 40}, Mean: volumemeta.Traffic{NetworkBytes: 25}, NodeCount: 2}
+	expected := NodeLoad{
+		BusiestName: "n2", Busiest: volumemeta.Traffic{NetworkBytes: 40}, Mean: volumemeta.Traffic{NetworkBytes: 25},
+		NodeCount: 2,
+	}
 	require.Equal(t, expected, counters.getNodeLoad(clusterMap))
 }
 
@@ -60,7 +74,8 @@ func TestCancellationRevertsAllCohortsOfAWaveFromBeforeTheUpgrade(t *testing.T) 
 		next := editor.Config
 		next.FormatVersion, next.Wave = 2, cluster.Wave{
 			ID: 1, State: cluster.WaveRunning,
-			Targets: map[string]erasure.Profile{"full": weak, "empty": weak}, Previous: map[string]erasure.Profile{"full": strong, "empty": strong},
+			Targets:  map[string]erasure.Profile{"full": weak, "empty": weak},
+			Previous: map[string]erasure.Profile{"full": strong, "empty": strong},
 		}
 		editor.PutConfig(next)
 		return nil
@@ -80,7 +95,9 @@ func TestWaveEndsAfterItsCatchUpPasses(t *testing.T) {
 	var pass wavePass
 	wave := cluster.Wave{ID: 1}
 	advancePass := func(oldestUnconverted time.Time, nowSecond int64) bool {
-		summary := reporting.Summary{Conversion: reporting.Backlog{VolumeCount: 1}, OldestUnconverted: oldestUnconverted}
+		summary := reporting.Summary{
+			Conversion: reporting.Backlog{VolumeCount: 1}, OldestUnconverted: oldestUnconverted,
+		}
 		return pass.advancePass(wave, summary, time.Unix(nowSecond, 0))
 	}
 	require.False(t, advancePass(time.Time{}, 5), "a volume precedes the wave")
@@ -98,10 +115,14 @@ func TestWaveEndsAfterItsCatchUpPasses(t *testing.T) {
 // The tablets have answered under a later map, in which c0 is paused too.
 func TestCohortIsFinishedOnlyWithoutBacklog(t *testing.T) {
 	clusterMap := &cluster.Map{Config: cluster.Config{
-		Wave:  cluster.Wave{ID: 1, State: cluster.WaveRunning, Targets: map[string]erasure.Profile{"c0": {}, "c1": {}, "c2": {}}},
+		Wave: cluster.Wave{
+			ID: 1, State: cluster.WaveRunning, Targets: map[string]erasure.Profile{"c0": {}, "c1": {}, "c2": {}},
+		},
 		Pause: cluster.Pause{Exceptions: []string{"c1"}},
 	}}
-	paused := reporting.ConversionBacklog{Backlog: reporting.Backlog{VolumeCount: 3, WaitReason: "the conversion is paused"}}
+	paused := reporting.ConversionBacklog{
+		Backlog: reporting.Backlog{VolumeCount: 3, WaitReason: "the conversion is paused"},
+	}
 	summary := reporting.Summary{ConversionByCohort: map[string]reporting.ConversionBacklog{"c0": paused, "c1": paused}}
 	backlogs, finished := new(Tracker).advanceCohortPasses(clusterMap, summary, time.Now())
 	require.Equal(t, []string{"c2"}, finished)

@@ -16,7 +16,8 @@ func (tracker *Tracker) followConversionWindow(ctx context.Context, clusterMap *
 	if clusterMap.Settings.ConversionWindow.IsOpen(tracker.root.GetTime()) != clusterMap.IsWindowClosed {
 		return nil
 	}
-	slog.Info("the conversion window changes", "window", clusterMap.Settings.ConversionWindow, "is_open", clusterMap.IsWindowClosed)
+	slog.Info("the conversion window changes", "window", clusterMap.Settings.ConversionWindow, "is_open",
+		clusterMap.IsWindowClosed)
 	return tracker.root.EditMap(ctx, func(editor mapstore.Editor) error {
 		editor.PutConfigWithWindow(editor.Config)
 		return nil
