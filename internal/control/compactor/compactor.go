@@ -58,7 +58,7 @@ const (
 	maxRetryDelay     = 500 * time.Millisecond
 )
 
-// settingsCheckInterval bounds the time until an idle mover follows a shorter pack delay.
+// settingsCheckInterval bounds the time until an idle compactor follows a shorter pack delay.
 const settingsCheckInterval = time.Second
 
 // Compactor packs and compacts for one term of leadership. It runs one pass at a time, and no move outlasts its pass.

@@ -285,10 +285,10 @@ const memberProbeTimeout = 2 * time.Second
 // undecodable block are intact, so it reads a packed extent that touches one before it reports a final loss.
 func CheckExtentLoss(
 	client *shardclient.Client, clusterMap *cluster.Map, volume *volumemeta.Volume, extent shard.Extent,
-) (isGone, mayRecover bool) {
-	isGone, mayRecover = redundancy.IsExtentLost(clusterMap, volume, extent)
-	if isGone || !extent.IsPacked() || !volume.HasUndecodableBlock(extent) {
-		return isGone, mayRecover
+) (isLost, mayRecover bool) {
+	isLost, mayRecover = redundancy.IsExtentLost(clusterMap, volume, extent)
+	if isLost || !extent.IsPacked() || !volume.HasUndecodableBlock(extent) {
+		return isLost, mayRecover
 	}
 	if mayRecover {
 		return true, true

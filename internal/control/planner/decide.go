@@ -44,7 +44,7 @@ const (
 	Decode
 	// Trim punches all but the live rows in Step.Shards, which an audit would find incomplete; see ApplyTrim.
 	Trim
-	// RetireLeaving is Retire for only the retiring shards on nodes that are draining or gone; see ApplyRetireLeaving.
+	// RetireLeaving is Retire for only the retiring shards on nodes that are draining or lost; see ApplyRetireLeaving.
 	RetireLeaving
 )
 
@@ -192,7 +192,7 @@ func AwaitsRepairStep(state volumemeta.VolumeState, clusterMap *cluster.Map) boo
 		(isUnverified || decideDecode(view).Action == Decode || decideRetireOfCopies(view).Action != Wait)
 }
 
-// Classify is Decide for a scheduler, which needs no Step.Next. It assumes that the repair of a node that is gone
+// Classify is Decide for a scheduler, which needs no Step.Next. It assumes that the repair of a node that is lost
 // can begin, and so saves the placement, whose cost grows with the cluster.
 func Classify(state volumemeta.VolumeState, environment Environment) Step {
 	needsRebuild := func(entry volumemeta.Shard) bool {

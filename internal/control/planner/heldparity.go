@@ -31,7 +31,7 @@ func listUnreplacedParity(view *volumeView) []volumemeta.Shard {
 }
 
 // listHeldShards returns the retiring shards that a RetireLeaving step keeps. It drops old parity without a replacement
-// only from a node that is gone and that the administrator has given up.
+// only from a node that is lost and that the administrator has given up.
 func listHeldShards(view *volumeView) []volumemeta.Shard {
 	displaced, unreplaced := listDisplacedShards(&view.Volume, view.Map), listUnreplacedParity(view)
 	return filterShards(view.Retiring, func(entry volumemeta.Shard) bool {

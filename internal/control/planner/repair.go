@@ -18,7 +18,7 @@ func decideRepair(view *volumeView) Step {
 	return selectStep(view, decideSlotRepair, decideStripeParity)
 }
 
-// decideSlotRepair rebuilds damaged shards on their own nodes, and moves the slots whose nodes are gone or
+// decideSlotRepair rebuilds damaged shards on their own nodes, and moves the slots whose nodes are lost or
 // cannot take the rebuild.
 func decideSlotRepair(view *volumeView) Step {
 	var vacated []int

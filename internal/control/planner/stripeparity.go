@@ -68,7 +68,7 @@ func listMissingStripeRoles(view *volumeView, slot int) []erasure.Role {
 }
 
 // beginStripeParity keeps the current layout. It builds on the node of slot, or on a node without a slot if that one is
-// gone.
+// lost.
 func beginStripeParity(view *volumeView, slot int) Step {
 	roles, node := listMissingStripeRoles(view, slot), view.ListSlotNodes()[slot]
 	if len(roles) == 0 {

@@ -78,7 +78,7 @@ func canBeginCompleteRepair(view *volumeView, sources []volumemeta.Shard) bool {
 }
 
 // SelectSkippedRows returns the blocks of those rows that the repair of volume cannot build, because too many whole
-// shards are gone. They must be committed as undecodable before a job omits them, since any leader may adopt that job's
+// shards are lost. They must be committed as undecodable before a job omits them, since any leader may adopt that job's
 // progress.
 func SelectSkippedRows(volume *volumemeta.Volume, clusterMap *cluster.Map, rows shard.RowSet) (skipped shard.Ranges) {
 	sources := listUsableSources(volume, clusterMap)

@@ -81,7 +81,7 @@ func checkPendingShards(view *volumeView, operation *volumemeta.Operation) error
 }
 
 // checkSources fails if the pending shards cannot be built now. A conversion or a move also waits for a node
-// that is down if it would move more bytes without it. That node returns, or it is gone after the repair delay.
+// that is down if it would move more bytes without it. That node returns, or it is lost after the repair delay.
 func checkSources(view *volumeView, operation *volumemeta.Operation) error {
 	// With every data shard at hand a plan exists, and finding it would be most of a decision's cost.
 	if !view.ContainsShard(func(entry volumemeta.Shard) bool {

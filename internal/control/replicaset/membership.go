@@ -64,7 +64,7 @@ func (membership Membership) ListVoterSets(clusterMap *cluster.Map) [][]tablet.M
 	return [][]tablet.Member{outgoing, incoming, desired}
 }
 
-// ReconcileMembers replaces the members whose nodes are gone or draining, carries out the tablet's move, and keeps the
+// ReconcileMembers replaces the members whose nodes are lost or draining, carries out the tablet's move, and keeps the
 // cluster map's record current.
 func ReconcileMembers(ctx context.Context, client *mapclient.Client, leader *tablet.Leader, lineage *fencing.Keeper) {
 	var settledVersion uint64

@@ -19,7 +19,7 @@ const GetCohortUsage tablet.Method[uint64, CohortUsage] = "controller.GetCohortU
 // CohortUsage divides the volumes of one or more tablets among the cohorts.
 type CohortUsage struct {
 	Cohorts map[string]CohortBytes
-	// UnrepairedNodes holds the nodes that are gone and still have a shard with live rows.
+	// UnrepairedNodes holds the nodes that are lost and still have a shard with live rows.
 	UnrepairedNodes map[topology.NodeID]bool
 	// RepairVolumeCount is the number of volumes with data that await a repair or an audit.
 	RepairVolumeCount int

@@ -84,7 +84,7 @@ type DeletionTracker struct {
 	stepCount atomic.Int64
 
 	mutex sync.Mutex
-	// deleted holds the shards whose files are gone and whose records remain.
+	// deleted holds the shards whose files are deleted and whose records remain.
 	deleted map[shard.ID]bool
 	// requestCount counts the deletions that steps have left unfinished, and coveredCount those before the last pass.
 	requestCount, coveredCount int
@@ -166,7 +166,7 @@ func (tracker *DeletionTracker) hasWork() bool {
 	return tracker.needsPassLocked() || len(tracker.deleted) > 0
 }
 
-// FinishDeletions deletes the files that the steps have left, and removes the records of the files that are gone.
+// FinishDeletions deletes the files that the steps have left, and removes the records of the files that are deleted.
 func (tracker *DeletionTracker) FinishDeletions(ctx context.Context) error {
 	tracker.mutex.Lock()
 	requestCount, needsPass := tracker.requestCount, tracker.needsPassLocked()
@@ -200,7 +200,7 @@ func (tracker *DeletionTracker) FinishDeletions(ctx context.Context) error {
 	return tracker.finishPass(tracker.Cluster.GetMap(), requestCount, len(rows) < maxDeletionBatchSize, results)
 }
 
-// RemoveDroppedRecords removes the records of the files that are gone.
+// RemoveDroppedRecords removes the records of the files that are deleted.
 func (tracker *DeletionTracker) RemoveDroppedRecords(ctx context.Context) error {
 	tracker.mutex.Lock()
 	shards := slices.Collect(maps.Keys(tracker.deleted))
@@ -265,9 +265,9 @@ func (tracker *DeletionTracker) finishPass(
 		}
 	}
 	// A full batch that fails on every node would be listed again forever.
-	isStuck := len(results) > 0 && len(failures) == len(results)
+	hasFailedEverywhere := len(results) > 0 && len(failures) == len(results)
 	tracker.coveredCount = coveredCount
-	tracker.isListed = isListed || isStuck
+	tracker.isListed = isListed || hasFailedEverywhere
 	tracker.failures = failures
 	tracker.lastFailure = err
 	return err

@@ -38,7 +38,7 @@ const maxDecisionAge = time.Minute
 // only through this leader, which marks it. Open volumes and new ones are read at every refresh. Workers read
 // the record itself, so a stale entry could delay a step but never cause a wrong one.
 type Index struct {
-	// Backoffs, WriteFailures and moves are the inputs of decisions that neither the records nor the map hold.
+	// Backoffs, WriteFailures and Moves are the inputs of decisions that neither the records nor the map hold.
 	Backoffs      BackoffTable
 	WriteFailures writeFailureTable
 	Moves         moveTracker
