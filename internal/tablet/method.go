@@ -102,7 +102,9 @@ func (host *Host) receiveCall(ctx context.Context, request wire.CallRequest) (wi
 	status := d.status.Load()
 	reply.Applied, reply.Term, reply.RestoreEpoch = status.Applied, status.Term, host.getRestoreEpoch()
 	if request.Method == "" {
-		d.offerAction(d.replica.Wake)
+		if !request.IsFirstSearch {
+			d.offerAction(d.replica.Wake)
+		}
 		reply.IsLeader, reply.Leader = leader != nil && status.Leader.ID == host.options.Self.ID, status.Leader
 		reply.Membership, reply.AbsentVoters = status.Membership, status.AbsentVoters
 		reply.RecordedMembership = host.getRecordedMembershipAfter(request.Tablet, status.Membership.Index)

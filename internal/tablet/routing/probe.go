@@ -96,10 +96,11 @@ func (r *route) startQuickProbes() {
 	if r.waiterCount == 0 || r.target != nil && !r.target.isSuspect || r.outage.duration >= quickProbeDuration {
 		return
 	}
-	for _, candidate := range r.deferredCandidates {
+	deferred := r.deferredCandidates
+	r.deferredCandidates = nil
+	for _, candidate := range deferred {
 		r.startProbe(path{node: candidate})
 	}
-	r.deferredCandidates = nil
 	for _, member := range r.membership.Peers {
 		if state := r.probes[path{node: member}]; state == nil || time.Now().After(state.quickProbeAt) {
 			r.startProbe(path{node: member})
@@ -111,6 +112,7 @@ func (r *route) startQuickProbes() {
 func (r *route) startProbeRound(candidates []topology.Peer, areTimeoutsHeld bool) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.deferredCandidates = nil
 	if r.waiterCount == 0 {
 		r.isMonitoring = false
 		maps.DeleteFunc(r.probes, func(_ path, state *probeState) bool { return !state.isInFlight })
@@ -122,11 +124,10 @@ func (r *route) startProbeRound(candidates []topology.Peer, areTimeoutsHeld bool
 	if !areTimeoutsHeld {
 		r.advanceTimeouts()
 	}
-	r.deferredCandidates = nil
 	if r.isFirstSearch(candidates) {
 		index := rand.IntN(len(candidates))
-		r.startProbe(path{node: candidates[index]})
 		r.deferredCandidates = slices.Delete(slices.Clone(candidates), index, index+1)
+		r.startProbe(path{node: candidates[index]})
 		return true
 	}
 	if r.target != nil {
@@ -216,10 +217,11 @@ func (r *route) startProbe(p path) {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), maxProbeDuration)
 	state.isInFlight, state.cancel, r.hasProbed = true, cancel, true
+	request := wire.CallRequest{IsFirstSearch: len(r.deferredCandidates) > 0}
 	go func() {
 		defer cancel()
 		sentAt := time.Now()
-		reply, err := r.sendRequest(ctx, p, wire.CallRequest{})
+		reply, err := r.sendRequest(ctx, p, request)
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		state.isInFlight, state.result = false, classifyProbe(reply, err)

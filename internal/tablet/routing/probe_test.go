@@ -77,6 +77,7 @@ type delayedTablet struct {
 	leaderDelay, followerDelay atomic.Int64
 	hasNoLeader                atomic.Bool
 	followerProbeCount         atomic.Int64
+	wakeCount                  atomic.Int64
 }
 
 // DialContext buffers each direction, as a socket does. On a single pipe, two ends that write at once block each other.
@@ -110,6 +111,9 @@ func (delayed *delayedTablet) answerCall(ctx context.Context, self topology.Peer
 	if self != members[0] {
 		delayed.followerProbeCount.Add(1)
 		delay = delayed.followerDelay.Load()
+	}
+	if request.Method == "" && !request.IsFirstSearch {
+		delayed.wakeCount.Add(1)
 	}
 	if !delayed.hasNoLeader.Load() {
 		reply.Leader, reply.IsLeader = members[0], self == members[0]
@@ -200,10 +204,12 @@ func TestFirstCallProbesOtherMembersOnlyIfOneIsLate(t *testing.T) {
 			_, followerProbeCount := callWithNewRouter()
 			require.LessOrEqual(t, followerProbeCount, int64(1))
 		}
+		require.Zero(t, delayed.wakeCount.Load())
 		delayed.followerDelay.Store(int64(time.Second))
 		for range 20 {
 			duration, _ := callWithNewRouter()
 			require.Less(t, duration, 2*quickProbeInterval)
 		}
+		require.Positive(t, delayed.wakeCount.Load())
 	})
 }

@@ -58,7 +58,8 @@ type route struct {
 	probes       map[path]*probeState
 	outage       outage
 	hasProbed    bool
-	// deferredCandidates are those that the first round has left to the quick probes.
+	// deferredCandidates are those that the first round has left to the quick probes. Until they are due, probes have
+	// wire.CallRequest.IsFirstSearch.
 	deferredCandidates []topology.Peer
 	// probedMemberIndex rotates the probes of watchSlowLeader over the members.
 	probedMemberIndex int

@@ -37,6 +37,8 @@ type CallRequest struct {
 	MaxRestoreEpoch *uint32 `cbor:"25,keyasint,omitempty"`
 	// Deadline applies to this attempt only.
 	Deadline Deadline `cbor:"23,keyasint,omitempty"`
+	// IsFirstSearch marks a probe that is no sign of a fault, and so wakes no idle replica.
+	IsFirstSearch bool `cbor:"27,keyasint,omitempty"`
 }
 
 // Disposition says what became of a call. The numbers are part of the wire format.
