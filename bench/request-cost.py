@@ -28,6 +28,7 @@ def parse_options():
     parser.add_argument("--operations", default="put,get,delete", help=f"some of {','.join(OPERATIONS)}")
     parser.add_argument("--load-mib", type=int, default=2048, help="size of a load, counting 512 KiB more per object")
     parser.add_argument("--concurrency", type=int, default=32, help="requests in flight")
+    parser.add_argument("--buckets", type=int, default=1, help="number of buckets; a new one is on one tablet")
     parser.add_argument("--directory", default=tempfile.gettempdir(), help="existing directory on the disk to measure")
     parser.add_argument("--profile-directory", help="receives a perf record of the nodes for each row")
     parser.add_argument("--tls", action="store_true", help="serve S3 over HTTPS")
@@ -73,7 +74,8 @@ class Cluster:
     def run_bench(self, *arguments):
         client = self.options.client or self.options.server
         concurrency = [] if "--rate" in arguments else ["--concurrency", self.options.concurrency]
-        return run_command(client, "bench", *arguments, "--cluster", self.manifest_path, *concurrency)
+        return run_command(client, "bench", *arguments, "--cluster", self.manifest_path, *concurrency,
+                           "--buckets", self.options.buckets)
 
     @contextlib.contextmanager
     def record_profile(self, name):
