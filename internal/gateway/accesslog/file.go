@@ -59,11 +59,7 @@ func (file *File) Write(line []byte) (int, error) {
 // FlushUntilDone writes the lines to disk until ctx ends, and then flushes and closes the file.
 func (file *File) FlushUntilDone(ctx context.Context) {
 	clock.RunPeriodically(
-		ctx,
-		"write the access log",
-		flushInterval,
-		func(context.Context) error { return file.flushLines() },
-	)
+		ctx, "write the access log", flushInterval, func(context.Context) error { return file.flushLines() })
 	if err := errors.Join(file.flushLines(), file.output.Close()); err != nil {
 		slog.Warn("failed to close the access log", "error", err)
 	}

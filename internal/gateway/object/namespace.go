@@ -54,11 +54,7 @@ func (store *Store) lookUpObject(
 	response, err := store.lookUpContent(ctx, bucket.SelectTablet(request.Key), request)
 	if err != nil {
 		err = store.buckets.ResolveClosedMarker(
-			ctx,
-			bucket,
-			tabletcall.ClassifyError(err),
-			metadata.NewMissingError(request.Key, request.VersionID),
-		)
+			ctx, bucket, tabletcall.ClassifyError(err), metadata.NewMissingError(request.Key, request.VersionID))
 	} else if response.Object.IsDeleteMarker {
 		err = DeleteMarkerError{metadata.NewMarkerError(request.Key, request.VersionID), response.Object}
 	}

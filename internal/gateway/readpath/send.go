@@ -70,9 +70,7 @@ func (stream *Stream) sendRevocableWindow(writer io.Writer, sending *window) (in
 	}
 	if sentEnd := sending.start + byteCount; sentEnd < stream.unread.Start {
 		stream.unread.Start, stream.pieces, stream.maxRevocableBytes = sentEnd, sending.pieces, max(
-			byteCount,
-			sendBufferBytes,
-		)
+			byteCount, sendBufferBytes)
 		for stream.pieces[0].GetEnd() <= sentEnd {
 			stream.pieces = stream.pieces[1:]
 		}

@@ -75,11 +75,7 @@ func (stream *Stream) planWindow(purpose windowPurpose) (_ *window, err error) {
 	isStale := stream.hasStalePieces.Swap(false)
 	if len(stream.pieces) == 0 || isStale {
 		if stream.pieces, err = tabletcall.Invoke(
-			stream.ctx,
-			stream.shared.cluster,
-			metadata.ListPieces,
-			stream.tabletID,
-			*unread,
+			stream.ctx, stream.shared.cluster, metadata.ListPieces, stream.tabletID, *unread,
 		); err != nil {
 			return nil, err
 		}
@@ -89,10 +85,7 @@ func (stream *Stream) planWindow(purpose windowPurpose) (_ *window, err error) {
 	}
 	next := &window{start: unread.Start, pieces: stream.pieces}
 	if next.grant, err = stream.shared.memory.acquireWindow(
-		stream.ctx,
-		unread.End-unread.Start,
-		stream.maxRevocableBytes,
-		purpose,
+		stream.ctx, unread.End-unread.Start, stream.maxRevocableBytes, purpose,
 	); err != nil {
 		return nil, err
 	}

@@ -95,8 +95,7 @@ func (call *call) authenticateForm(domain, boundary string) (*postform.Form, err
 	}
 	request.Key = form.Fields["key"]
 	if err := cmp.Or(
-		exchange.ValidateKey(request.Key),
-		form.CheckPolicy(request.Bucket, request.Caller.GetTime()),
+		exchange.ValidateKey(request.Key), form.CheckPolicy(request.Bucket, request.Caller.GetTime()),
 	); err != nil {
 		return nil, err
 	}

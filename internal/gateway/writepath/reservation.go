@@ -178,7 +178,5 @@ func (pool *reservationPool) dropReservations(key reservationKey, takenAt time.T
 	pool.mutex.Lock()
 	defer pool.mutex.Unlock()
 	pool.unused[key] = slices.DeleteFunc(
-		pool.unused[key],
-		func(held *heldReservation) bool { return !held.receivedAt.After(takenAt) },
-	)
+		pool.unused[key], func(held *heldReservation) bool { return !held.receivedAt.After(takenAt) })
 }

@@ -221,10 +221,7 @@ func (writer *rowWriter) writeChunks(
 	ctx context.Context, volume *volumemeta.Volume, blocks shard.Range,
 ) (firstErr error) {
 	writes, parity := storage.EncodeRow(
-		writer.store.cluster.GetMap().LocateShards(volume, volume.Shards),
-		shard.Ranges{blocks},
-		writer.chunks,
-	)
+		writer.store.cluster.GetMap().LocateShards(volume, volume.Shards), shard.Ranges{blocks}, writer.chunks)
 	defer shard.ReleaseBuffers(parity...)
 	writeCtx, cancel := context.WithCancel(qos.WithClass(ctx, qos.ClassClient))
 	defer cancel()

@@ -21,9 +21,7 @@ func (r *Replica) ReportStopped(id topology.NodeID) (delay time.Duration, campai
 	}
 	r.forgetLeader()
 	others := slices.DeleteFunc(
-		listIDs(r.storage.Membership.Peers),
-		func(other uint64) bool { return other == uint64(id) },
-	)
+		listIDs(r.storage.Membership.Peers), func(other uint64) bool { return other == uint64(id) })
 	term, rank := r.term, slices.Index(others, uint64(r.options.Self.ID))
 	return campaignSpacing/2 + time.Duration(rank)*campaignSpacing, func() {
 		switch {

@@ -31,9 +31,7 @@ func (r *Replica) emitSnapshots() {
 			History:    r.storage.history,
 		}
 		r.output.Snapshots = append(
-			r.output.Snapshots,
-			OutgoingSnapshot{To: r.getPeer(request.to), Header: header, Prefix: r.GetDataPrefix()},
-		)
+			r.output.Snapshots, OutgoingSnapshot{To: r.getPeer(request.to), Header: header, Prefix: r.GetDataPrefix()})
 	}
 	r.snapshotRequests = nil
 }

@@ -107,10 +107,7 @@ func (handler Handler) PutPublicAccessBlock(request *exchange.Request, _ *exchan
 		BlocksPolicy: input.BlockPublicPolicy, RestrictsBucket: input.RestrictPublicBuckets,
 	}
 	return handler.changeConfiguration(
-		request,
-		bucketmeta.PublicAccessBlockField,
-		bucketmeta.Configuration{PublicAccessBlock: block},
-	)
+		request, bucketmeta.PublicAccessBlockField, bucketmeta.Configuration{PublicAccessBlock: block})
 }
 
 // DeletePublicAccessBlock serves the S3 operation of that name.

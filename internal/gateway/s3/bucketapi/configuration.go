@@ -12,10 +12,7 @@ func (handler Handler) changeConfiguration(
 	request *exchange.Request, field bucketmeta.ConfigurationField, values bucketmeta.Configuration,
 ) error {
 	return handler.backend.ChangeConfiguration(
-		request.Context,
-		request.Bucket,
-		bucketmeta.ConfigurationChange{Field: field, Values: values},
-	)
+		request.Context, request.Bucket, bucketmeta.ConfigurationChange{Field: field, Values: values})
 }
 
 // GetBucketVersioning serves the S3 operation of that name.
@@ -46,10 +43,7 @@ func (handler Handler) PutBucketVersioning(request *exchange.Request, _ *exchang
 			"Status %q is neither %s nor %s", input.Status, bucketmeta.VersioningEnabled, bucketmeta.VersioningSuspended)
 	}
 	return handler.changeConfiguration(
-		request,
-		bucketmeta.VersioningField,
-		bucketmeta.Configuration{Versioning: input.Status},
-	)
+		request, bucketmeta.VersioningField, bucketmeta.Configuration{Versioning: input.Status})
 }
 
 // GetBucketTagging serves the S3 operation of that name.

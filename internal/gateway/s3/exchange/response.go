@@ -82,12 +82,8 @@ func (response *Response) WriteDocument(status int, rootName string, content any
 		// The first chunk needs no wait, so this cannot fail.
 		_, _ = io.WriteString(document, xml.Header)
 	}
-	err := xml.NewEncoder(
-		document,
-	).EncodeElement(
-		content,
-		xml.StartElement{Name: xml.Name{Local: rootName}, Attr: attributes},
-	)
+	root := xml.StartElement{Name: xml.Name{Local: rootName}, Attr: attributes}
+	err := xml.NewEncoder(document).EncodeElement(content, root)
 	response.request.Memory.ReleaseDecodedMemory()
 	if err != nil {
 		return fmt.Errorf("encode XML element %s: %w", rootName, err)

@@ -66,9 +66,7 @@ type chargeQueue struct {
 // NoteConnectionState. TLS must be layered on the result.
 func NewListener(listener net.Listener) net.Listener {
 	connectionCharge := max(
-		minConnectionCharge,
-		int(anonymousDescriptorFraction*anonymousMemoryBytes/getDescriptorLimit()),
-	)
+		minConnectionCharge, int(anonymousDescriptorFraction*anonymousMemoryBytes/getDescriptorLimit()))
 	return &budgetListener{Listener: listener, connectionCharge: connectionCharge}
 }
 

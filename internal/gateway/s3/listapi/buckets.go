@@ -44,9 +44,7 @@ func (handler Handler) ListBuckets(request *exchange.Request, response *exchange
 	// A cluster answers for every region, so bucket-region excludes nothing.
 	region := cmp.Or(request.Query.Get("bucket-region"), exchange.DefaultRegion)
 	buckets = slices.SortedFunc(
-		slices.Values(buckets),
-		func(left, right object.BucketInfo) int { return strings.Compare(left.Name, right.Name) },
-	)
+		slices.Values(buckets), func(left, right object.BucketInfo) int { return strings.Compare(left.Name, right.Name) })
 	buckets = slices.DeleteFunc(buckets, func(bucket object.BucketInfo) bool {
 		return bucket.Name <= after || !strings.HasPrefix(bucket.Name, prefix) ||
 			request.Caller.GetKey().Grants.GetAnyRights(bucket.Name) == 0
@@ -57,9 +55,7 @@ func (handler Handler) ListBuckets(request *exchange.Request, response *exchange
 	}
 	for _, bucket := range buckets {
 		result.Buckets.Bucket = append(
-			result.Buckets.Bucket,
-			bucketEntry{bucket.Name, xmldoc.FormatTimestamp(bucket.CreatedAt), region},
-		)
+			result.Buckets.Bucket, bucketEntry{bucket.Name, xmldoc.FormatTimestamp(bucket.CreatedAt), region})
 	}
 	return response.WriteResult("ListAllMyBucketsResult", result)
 }

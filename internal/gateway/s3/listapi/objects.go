@@ -144,11 +144,7 @@ type listObjectsV1Result struct {
 // ListObjects serves the S3 operation of that name.
 func (handler Handler) ListObjects(request *exchange.Request, response *exchange.Response) error {
 	listing, err := handler.fetchListing(
-		request,
-		handler.backend.ListObjects,
-		metadata.ListQuery{After: request.Query.Get("marker")},
-		"max-keys",
-	)
+		request, handler.backend.ListObjects, metadata.ListQuery{After: request.Query.Get("marker")}, "max-keys")
 	if err != nil {
 		return err
 	}

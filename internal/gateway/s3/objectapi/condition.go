@@ -51,8 +51,7 @@ func validateCopyConditions(request *exchange.Request) error {
 // getUnmodifiedSince returns zero if that header is absent or invalid, or if If-Match overrides it.
 func getUnmodifiedSince(header http.Header, prefix string) time.Time {
 	if limit, isValid := parseTimeHeader(
-		header,
-		prefix+"If-Unmodified-Since",
+		header, prefix+"If-Unmodified-Since",
 	); isValid &&
 		len(header.Values(prefix+"If-Match")) == 0 {
 		return limit

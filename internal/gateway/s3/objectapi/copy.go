@@ -136,8 +136,7 @@ func parseObjectCopy(backend Backend, request *exchange.Request) (operation obje
 		operation.target.Condition.IfSourceUnmodifiedSince = getUnmodifiedSince(request.Header, exchange.CopyConditionPrefix)
 	}
 	if operation.encryption, operation.target.Condition.IfDefaultEncryption, err = selectEncryption(
-		backend,
-		request,
+		backend, request,
 	); err != nil {
 		return operation, err
 	}
@@ -200,25 +199,18 @@ func storeCopy(
 			return version, err
 		}
 	}
-	err = streamCopy(
-		backend,
-		request,
-		response,
-		operation.source,
-		announcement.announceID,
-		func(source metadata.Object, body object.Body) (err error) {
-			body.DataKey, err = request.Encryption.CreateKey(request.Context, operation.selectEncryption(source))
-			if err != nil {
-				return err
-			}
-			write := operation.buildWrite(source)
-			write.Body, write.BeginCommit = body.AddChecksum(
-				cmp.Or(operation.checksumAlgorithm, source.Checksum.Algorithm),
-			), announcement.beginCommit
-			version, err = putWithinQuota(backend, request, write)
+	writeCopy := func(source metadata.Object, body object.Body) (err error) {
+		body.DataKey, err = request.Encryption.CreateKey(request.Context, operation.selectEncryption(source))
+		if err != nil {
 			return err
-		},
-	)
+		}
+		write := operation.buildWrite(source)
+		write.Body = body.AddChecksum(cmp.Or(operation.checksumAlgorithm, source.Checksum.Algorithm))
+		write.BeginCommit = announcement.beginCommit
+		version, err = putWithinQuota(backend, request, write)
+		return err
+	}
+	err = streamCopy(backend, request, response, operation.source, announcement.announceID, writeCopy)
 	return version, err
 }
 
@@ -247,22 +239,16 @@ func replaceAttributes(
 		}
 		return backend.ReplaceAttributes(request.Context, operation.buildWrite(source))
 	}
-	err = streamCopy(
-		backend,
-		request,
-		response,
-		operation.source,
-		announcement.announceID,
-		func(source metadata.Object, body object.Body) (err error) {
-			write := operation.buildWrite(source)
-			write.Condition.IfContent = content
-			write.Body = body.AddChecksum(operation.checksumAlgorithm)
-			if _, err = io.Copy(io.Discard, write.Body.Reader); err == nil {
-				version, err = backend.ReplaceAttributes(request.Context, write)
-			}
-			return err
-		},
-	)
+	writeCopy := func(source metadata.Object, body object.Body) (err error) {
+		write := operation.buildWrite(source)
+		write.Condition.IfContent = content
+		write.Body = body.AddChecksum(operation.checksumAlgorithm)
+		if _, err = io.Copy(io.Discard, write.Body.Reader); err == nil {
+			version, err = backend.ReplaceAttributes(request.Context, write)
+		}
+		return err
+	}
+	err = streamCopy(backend, request, response, operation.source, announcement.announceID, writeCopy)
 	return version, err
 }
 

@@ -203,8 +203,7 @@ func (read *readCall) writeObjectHeader() {
 		read.response.SetHeader("x-amz-mp-parts-count", strconv.Itoa(version.PartCount))
 	}
 	if isChecksumMode := strings.EqualFold(
-		read.request.Header.Get("X-Amz-Checksum-Mode"),
-		"ENABLED",
+		read.request.Header.Get("X-Amz-Checksum-Mode"), "ENABLED",
 	); isChecksumMode &&
 		read.partNumber > 0 {
 		setObjectChecksumHeaders(read.response, version, read.part.Checksum)

@@ -53,9 +53,7 @@ func (document retentionDocument) parseRetention(now time.Time, code apierror.Co
 			Mode:        document.Mode,
 			RetainUntil: retainUntil.Truncate(time.Millisecond),
 		}, cmp.Or(
-			exchange.ValidateRetentionMode(document.Mode, code),
-			err,
-		)
+			exchange.ValidateRetentionMode(document.Mode, code), err)
 }
 
 // parseLockHeaders sets the retention and the legal hold of attributes.
@@ -122,12 +120,7 @@ func (handler Handler) PutObjectRetention(request *exchange.Request, response *e
 		return err
 	}
 	return changeAttribute(
-		handler.backend,
-		request,
-		response,
-		metadata.RetentionAttribute,
-		metadata.Attributes{Retention: retention},
-	)
+		handler.backend, request, response, metadata.RetentionAttribute, metadata.Attributes{Retention: retention})
 }
 
 type legalHoldDocument struct {
@@ -165,10 +158,5 @@ func (handler Handler) PutObjectLegalHold(request *exchange.Request, response *e
 		return err
 	}
 	return changeAttribute(
-		handler.backend,
-		request,
-		response,
-		metadata.LegalHoldAttribute,
-		metadata.Attributes{LegalHold: input.Status},
-	)
+		handler.backend, request, response, metadata.LegalHoldAttribute, metadata.Attributes{LegalHold: input.Status})
 }

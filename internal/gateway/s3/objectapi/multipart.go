@@ -52,9 +52,7 @@ func (handler UploadHandler) CreateMultipartUpload(request *exchange.Request, re
 		response.SetHeader(exchange.ChecksumTypeHeader, string(scheme.Type))
 	}
 	return response.WriteResult(
-		"InitiateMultipartUploadResult",
-		uploadFields{request.Bucket, xmldoc.Text(request.Key), upload.ID.String()},
-	)
+		"InitiateMultipartUploadResult", uploadFields{request.Bucket, xmldoc.Text(request.Key), upload.ID.String()})
 }
 
 func validatePartNumber(number int) error {

@@ -93,10 +93,7 @@ func (handler Handler) GetObjectAttributes(request *exchange.Request, response *
 // admitPartSelection returns the parts that the request selects, once the request has the memory for them.
 func admitPartSelection(request *exchange.Request) (metadata.PartSelection, error) {
 	limit, limitErr := exchange.ParseCount(
-		exchange.MaxPartsHeader,
-		request.Header.Get(exchange.MaxPartsHeader),
-		exchange.MaxPageSize,
-	)
+		exchange.MaxPartsHeader, request.Header.Get(exchange.MaxPartsHeader), exchange.MaxPageSize)
 	marker, markerErr := exchange.ParseCount(exchange.PartMarkerHeader, request.Header.Get(exchange.PartMarkerHeader), 0)
 	selection := metadata.PartSelection{AfterNumber: marker, Limit: min(limit, exchange.MaxPageSize)}
 	if err := cmp.Or(limitErr, markerErr); err != nil {

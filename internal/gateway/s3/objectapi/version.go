@@ -18,9 +18,7 @@ func setVersionHeaders(response *exchange.Response, version metadata.Object) {
 		response.SetHeader(
 			"x-amz-expiration",
 			fmt.Sprintf(
-				`expiry-date="%s", rule-id="%s"`,
-				expiry.Time.UTC().Format(http.TimeFormat),
-				url.PathEscape(expiry.RuleID),
+				`expiry-date="%s", rule-id="%s"`, expiry.Time.UTC().Format(http.TimeFormat), url.PathEscape(expiry.RuleID),
 			),
 		)
 	}

@@ -109,9 +109,7 @@ func (form *Form) CheckPolicy(bucket string, now time.Time) error {
 	}
 	for name := range fields {
 		isCovered := slices.ContainsFunc(
-			policy.conditions,
-			func(condition fieldCondition) bool { return condition.name == name },
-		)
+			policy.conditions, func(condition fieldCondition) bool { return condition.name == name })
 		if !isCovered && !slices.Contains(exemptFields, name) && !strings.HasPrefix(name, ignoredFieldPrefix) {
 			return apierror.AccessDenied.Errorf("the policy has no condition for field %s", name)
 		}

@@ -81,9 +81,7 @@ func parseHeaderAuthorization(header http.Header, now time.Time) (authorization,
 		return claims, newMissingDateError()
 	}
 	if err := claims.parseFields(
-		fields["Credential"],
-		fields["SignedHeaders"],
-		apierror.AuthorizationHeaderMalformed,
+		fields["Credential"], fields["SignedHeaders"], apierror.AuthorizationHeaderMalformed,
 	); err != nil {
 		return claims, err
 	}

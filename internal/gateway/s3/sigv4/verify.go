@@ -132,11 +132,7 @@ func (credential keyCredential) deriveSigningKey() []byte {
 // VerifyChunk checks the signature of the next chunk, whose data has the given SHA-256 digest.
 func (signature *Signature) VerifyChunk(digest []byte, claimed string) error {
 	if !signature.advanceChain(
-		claimed,
-		algorithm+"-PAYLOAD",
-		signature.previous,
-		emptyDigest,
-		hex.EncodeToString(digest),
+		claimed, algorithm+"-PAYLOAD", signature.previous, emptyDigest, hex.EncodeToString(digest),
 	) {
 		return apierror.SignatureDoesNotMatch.Errorf("chunk signature %q does not match", claimed)
 	}
@@ -157,9 +153,7 @@ func (signature *Signature) VerifyTrailer(trailer, claimed string) error {
 func (signature *Signature) advanceChain(claimed, algorithmName string, lines ...string) (isMatch bool) {
 	signature.mac.Reset()
 	_, _ = io.WriteString(
-		signature.mac,
-		algorithmName+"\n"+signature.timestamp+"\n"+signature.scope+"\n"+strings.Join(lines, "\n"),
-	)
+		signature.mac, algorithmName+"\n"+signature.timestamp+"\n"+signature.scope+"\n"+strings.Join(lines, "\n"))
 	if !hmac.Equal(hex.AppendEncode(nil, signature.mac.Sum(nil)), []byte(claimed)) {
 		return false
 	}

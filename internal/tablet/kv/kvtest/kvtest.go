@@ -26,10 +26,7 @@ func (store *Store) CountKeys() int { return len(store.records) }
 
 func (store *Store) findKey(key []byte) (index int, isFound bool) {
 	return slices.BinarySearchFunc(
-		store.records,
-		key,
-		func(stored record, key []byte) int { return bytes.Compare(stored.key, key) },
-	)
+		store.records, key, func(stored record, key []byte) int { return bytes.Compare(stored.key, key) })
 }
 
 func (store *Store) replaceRecords(low, high int, records ...record) {
