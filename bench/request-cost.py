@@ -32,6 +32,7 @@ def parse_options():
     parser.add_argument("--directory", default=tempfile.gettempdir(), help="existing directory on the disk to measure")
     parser.add_argument("--profile-directory", help="receives a perf record of the nodes for each row")
     parser.add_argument("--tls", action="store_true", help="serve S3 over HTTPS")
+    parser.add_argument("--encrypt", action="store_true", help="make SSE-S3 the default of the cluster")
     parser.add_argument("--sign-payload", action="store_true", help="sign the content of uploads with SHA-256")
     parser.add_argument("--in-namespace", action="store_true", help=argparse.SUPPRESS)
     return parser.parse_args()
@@ -137,6 +138,8 @@ class Cluster:
     def warm_up(self):
         """Opens the connections and the volumes of both kinds."""
         self.run_admin("wait", "healthy")
+        if self.options.encrypt:
+            self.run_admin("encryption", "default", "AES256")
         self.run_bench("run", "--mix", "put", "--size", "4KiB:20,1MiB:4,4MiB:1", "--requests", 600)
 
 
