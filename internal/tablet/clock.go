@@ -96,17 +96,22 @@ func (sampler *clockSampler) runClockSampler() {
 
 // selectClockMembership prefers a tablet that this host leads, because a quorum of its members is reachable.
 func (sampler *clockSampler) selectClockMembership(requests []timeRequest) replica.Membership {
-	if len(requests) > 0 {
-		return requests[rand.IntN(len(requests))].leader.GetMembership()
-	}
 	drivers := sampler.listDrivers()
-	if index := slices.IndexFunc(drivers, (*driver).isLeading); index >= 0 {
-		return drivers[index].status.Load().Membership
-	}
-	if len(drivers) == 0 {
+	var selected *driver
+	switch index := slices.IndexFunc(drivers, (*driver).isLeading); {
+	case len(requests) > 0:
+		selected = requests[rand.IntN(len(requests))].leader.driver
+	case index >= 0:
+		selected = drivers[index]
+	case len(drivers) > 0:
+		selected = drivers[rand.IntN(len(drivers))]
+	default:
 		return replica.Membership{}
 	}
-	return drivers[rand.IntN(len(drivers))].status.Load().Membership
+	status := selected.status.Load()
+	membership := status.Membership
+	membership.Peers = status.Peers
+	return membership
 }
 
 // listClockPeers returns the other nodes whose clocks are read. It fails if a small tablet has to wait for them.

@@ -167,7 +167,7 @@ func (host *Host) runHandler(ctx context.Context, leader *Leader, request wire.C
 
 // relayCall forwards only to a member of the tablet, and only one hop.
 func (d *driver) relayCall(ctx context.Context, request wire.CallRequest) (wire.CallReply, error) {
-	for _, member := range d.status.Load().Membership.Peers {
+	for _, member := range d.status.Load().Peers {
 		if member.ID == request.RelayTo {
 			request.Caller = d.host.selectAuditedCaller(ctx, request)
 			if request.RelayTo, request.IsRelayed = 0, true; request.Method == "" {

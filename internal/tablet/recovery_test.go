@@ -1,9 +1,11 @@
 package tablet
 
 import (
+	"context"
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -104,4 +106,30 @@ func TestColdStartAtNewAddressesDoesNotWaitForEmptiedServers(t *testing.T) {
 	c.waitForLeader()
 	c.router = routing.NewRouter(c.client, func(ID) []topology.Peer { return seeds })
 	c.incrementRange("key", 2, 2)
+}
+
+func TestQuorumThatNeedsAMovedMemberConfirmsReadsAndTheTime(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 3, HostOptions{})
+	c.requireCall(incrementMethod, "key", 1)
+	unmoved, followers := c.waitForCurrentMembers()
+	moved := followers[0]
+	c.crashNodes(moved)
+	moved.peer.Address = newLoopbackAddress()
+	c.startNode(moved)
+	c.waitForCurrentMembers()
+	c.crashNodes(followers[1])
+	for name, confirm := range map[string]func(*Leader, context.Context) error{
+		"a read": (*Leader).ConfirmRead, "the time": (*Leader).confirmTime,
+	} {
+		waitUntil(t, "a leader that has not moved confirms "+name, func() bool {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			node, leader := c.findLeader()
+			if node == moved {
+				_ = leader.TransferLeadership(ctx, unmoved.peer.ID)
+			}
+			return leader != nil && node != moved && confirm(leader, ctx) == nil
+		})
+	}
 }

@@ -341,7 +341,7 @@ func TestSyncErrorStopsTheHost(t *testing.T) {
 func countKeepAlives(t *testing.T, leaderID topology.NodeID) (counts []int) {
 	peers := []topology.Peer{{ID: 1}, {ID: 2}, {ID: 3}}
 	d := &driver{host: &Host{options: HostOptions{Self: peers[0]}}, tickSignal: wakeup.NewSignal()}
-	d.status.Store(&replica.Status{Term: 5, Leader: peers[leaderID-1], Membership: replica.Membership{Peers: peers}})
+	d.status.Store(&replica.Status{Term: 5, Leader: peers[leaderID-1], Peers: peers})
 	counts = make([]int, 2)
 	d.sendMessage = func(envelope replica.Envelope) {
 		require.Equal(t, replica.Message{KeepAliveTerm: 5}, envelope.Message)

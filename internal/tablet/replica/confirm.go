@@ -108,7 +108,7 @@ func (c *ReadConfirmer) hasConfirmed(id topology.NodeID) bool {
 func (c *ReadConfirmer) listRequests(isAsked func(topology.NodeID) bool) []Envelope {
 	membership, request := c.status.Membership, &Confirmation{Term: c.status.Term, Round: c.round}
 	envelopes := make([]Envelope, 0, c.quorum.size+c.spareCount)
-	for _, peer := range membership.Peers {
+	for _, peer := range c.status.Peers {
 		if isAsked(peer.ID) && membership.isVoter(peer.ID) && !c.hasConfirmed(peer.ID) {
 			envelopes = append(envelopes, Envelope{To: peer, Message: Message{Confirmation: request}})
 		}

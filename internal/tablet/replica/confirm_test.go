@@ -14,7 +14,7 @@ func newLeaderStatus(term uint64, membership Membership) *Status {
 	for _, id := range []topology.NodeID{1, 2, 3, 4, 5, 6} {
 		membership.Peers = append(membership.Peers, topology.Peer{ID: id})
 	}
-	return &Status{Term: term, Leader: topology.Peer{ID: 1}, Membership: membership}
+	return &Status{Term: term, Leader: topology.Peer{ID: 1}, Membership: membership, Peers: membership.Peers}
 }
 
 func TestReadNeedsAQuorumOfItsOwnRoundTermAndMembership(t *testing.T) {
