@@ -91,6 +91,8 @@ func (host *Host) receiveCall(ctx context.Context, request wire.CallRequest) (wi
 		reply = wire.CallReply{Disposition: wire.DispositionAnswered, Error: errkind.EncodeError(err)}
 	case request.RelayTo != 0:
 		return d.relayCall(ctx, request)
+	case request.IsPositionRequest:
+		reply.Position = d.status.Load().Position
 	case request.IsQuorumRead:
 		reply = d.answerQuorumRead(ctx, request)
 	case leader != nil && request.Method != "":

@@ -32,6 +32,22 @@ func (method Method[Request, Response]) HandleView(host *Host, read func(Reader,
 	}))
 }
 
+// HandleListing is HandleView for a scan whose latency a client sees. Pebble steps over each deleted key until a
+// compaction drops it, which only further writes cause, so a range with many of them is compacted in the background.
+func (method Method[Request, Response]) HandleListing(host *Host, read func(Reader, Request) (Response, error)) {
+	method.HandleView(host, func(reader Reader, request Request) (Response, error) {
+		reader.(pebbleReader).getSource().sparseRanges = host.database.sparseRanges
+		return read(reader, request)
+	})
+}
+
+// pebbleReader is implemented by every Reader that a view receives.
+type pebbleReader interface{ getSource() *pebbleSource }
+
+func (reader *stateReader) getSource() *pebbleSource { return reader.source }
+
+func (recording *recordingReader) getSource() *pebbleSource { return recording.reader.source }
+
 // CallView is Call for a method of HandleView whose result depends only on its request and on the keys that it reads.
 // It does not depend on the leader; see routing.CallView.
 func (method Method[Request, Response]) CallView(
@@ -40,15 +56,18 @@ func (method Method[Request, Response]) CallView(
 	return routing.CallView[Response](ctx, router, id, string(method), request)
 }
 
-// answerQuorumRead replies with wire.DispositionNotRun if this member's answer may not count.
+// answerQuorumRead replies with only a position if this member cannot answer.
 func (d *driver) answerQuorumRead(ctx context.Context, request wire.CallRequest) wire.CallReply {
+	refusal := wire.CallReply{Position: d.status.Load().Position}
 	view, isFound := d.host.views.Load(request.Method)
 	if !isFound {
-		return wire.CallReply{}
+		return refusal
 	}
 	tail, isUsable := d.fetchLogTail(ctx)
-	if !isUsable || !d.host.enterTask() {
-		return wire.CallReply{}
+	// A tablet that lacks its recorded membership also lacks the writes since.
+	isRegressed := d.host.getRecordedMembershipAfter(d.id, tail.Membership.Index).Index != 0
+	if !isUsable || isRegressed || !d.host.enterTask() {
+		return refusal
 	}
 	defer d.host.tasks.Done()
 	// The state may be newer than the tail's. The entries that it still lacks are then a part of that tail.
@@ -57,21 +76,27 @@ func (d *driver) answerQuorumRead(ctx context.Context, request wire.CallRequest)
 	source := &pebbleSource{reader: state}
 	prefix, appliedIndex, err := replica.ReadDataPrefix(source, getTabletPrefix(d.id))
 	if err != nil || appliedIndex < tail.Applied {
-		return wire.CallReply{}
+		return refusal
 	}
 	reader := &recordingReader{reader: &stateReader{source: source, view: kv.View{Source: source, Prefix: prefix}}}
 	body, err := view.(viewFunc)(reader, request.Body)
 	if source.err != nil {
 		d.host.fail(source.err)
-		return wire.CallReply{}
+		return refusal
 	}
 	if tail.MayChange(&reader.reads) {
-		return wire.CallReply{}
+		return refusal
 	}
-	return wire.CallReply{Disposition: wire.DispositionAnswered, Body: body, Error: errkind.EncodeError(err), Membership: tail.Membership, Fences: tail.Fences}
+	return wire.CallReply{
+		Disposition: wire.DispositionAnswered, Body: body, Error: errkind.EncodeError(err),
+		Membership: tail.Membership, Position: tail.Position, Fences: tail.Position.Fences,
+	}
 }
 
 func (d *driver) fetchLogTail(ctx context.Context) (tail replica.LogTail, isUsable bool) {
+	if tail, isUsable := d.status.Load().GetEmptyTail(); isUsable {
+		return tail, true
+	}
 	tails := make(chan replica.LogTail, 1)
 	err := d.submitAction(ctx, func() {
 		defer close(tails)
@@ -92,7 +117,7 @@ func (d *driver) fetchLogTail(ctx context.Context) (tail replica.LogTail, isUsab
 
 // recordingReader adds all that it reads to reads.
 type recordingReader struct {
-	reader Reader
+	reader *stateReader
 	reads  kv.ReadSet
 }
 

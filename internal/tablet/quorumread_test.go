@@ -3,12 +3,16 @@ package tablet
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/base/codec"
 	"restripe/internal/base/errkind"
+	"restripe/internal/tablet/wire"
 )
 
 // listCountsMethod returns the counts of the keys from its request on, and fails if there are none.
@@ -70,4 +74,26 @@ func TestQuorumAnswersTheReadsThatTheLeaderDoesNot(t *testing.T) {
 	}
 	_, err := callUntilConfirmed(c, listCountsMethod, "g")
 	require.ErrorIs(t, err, errkind.NotFound)
+}
+
+func TestMemberThatLacksTheRecordedMembershipAnswersNoQuorumRead(t *testing.T) {
+	t.Parallel()
+	var recordedIndex atomic.Uint64
+	c := startCluster(t, 1, 1, HostOptions{GetRecordedMembership: func(ID) (Membership, error) {
+		return Membership{Index: recordedIndex.Load()}, nil
+	}})
+	getCountMethod.HandleView(c.nodes[0].host, readCount)
+	c.requireCall(incrementMethod, "key", 1)
+	fetchDisposition := func() wire.Disposition {
+		request := wire.CallRequest{
+			Format: wire.Format, Tablet: testTablet, Method: string(getCountMethod), Body: codec.Encode("key"),
+			IsQuorumRead: true,
+		}
+		reply, err := wire.CallMethod.Call(t.Context(), c.client, c.peers[0], request)
+		assert.NoError(t, err)
+		return reply.Disposition
+	}
+	waitUntil(t, "the member answers", func() bool { return fetchDisposition() == wire.DispositionAnswered })
+	recordedIndex.Store(1000)
+	require.Equal(t, wire.DispositionNotRun, fetchDisposition())
 }

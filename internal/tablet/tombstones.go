@@ -2,7 +2,6 @@ package tablet
 
 import (
 	"bytes"
-	"context"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -14,15 +13,6 @@ const (
 	maxSkippedRecordCount = 2048
 	minCompactionPause    = 100 * time.Millisecond
 )
-
-// ViewListing is View for a scan whose latency a client sees. Pebble steps over each deleted key until a compaction
-// drops it, which only further writes cause, so a range with many of them is compacted in the background.
-func ViewListing[T any](ctx context.Context, leader *Leader, read func(Reader) (T, error)) (T, error) {
-	return View(ctx, leader, func(reader Reader) (T, error) {
-		reader.(*stateReader).source.sparseRanges = leader.driver.host.database.sparseRanges
-		return read(reader)
-	})
-}
 
 // reportIfSparse hands the range that iterator has passed to an idle compactor. If that is busy, a later scan reports the range again.
 func (source *pebbleSource) reportIfSparse(iterator *pebble.Iterator, start, end []byte) {

@@ -14,10 +14,18 @@ import (
 
 var unwrittenKey = []byte("unwritten")
 
-// submitQuorumRead asks every node, former members included, each after its own delay.
+// countAnswer is the answer of one member to a quorum read.
+type countAnswer struct {
+	tail  LogTail
+	count int64
+}
+
+// submitQuorumRead asks every node, former members included, each after its own delay. All answer the read too, and
+// every answer that is confirmed must be current.
 func (run *faultRun) submitQuorumRead() {
 	var reads kv.ReadSet
 	reads.AddKey(counterKey)
+	var answers []countAnswer
 	tally, minCount, isConfirmed := &ReadTally{}, run.checker.minCount, false
 	for _, node := range run.nodes {
 		if run.drawChance(0.15) {
@@ -27,19 +35,22 @@ func (run *faultRun) submitQuorumRead() {
 			if node.replica == nil || isConfirmed {
 				return
 			}
-			tail, isUsable := node.replica.GetLogTail()
-			if !isUsable || tail.MayChange(&reads) {
-				return
+			tally.AddPosition(node.peer.ID, node.replica.GetStatus().Position)
+			if tail, isUsable := node.replica.GetLogTail(); isUsable && !tail.MayChange(&reads) {
+				answers = append(answers, countAnswer{tail, readCounter(node)})
 			}
-			count := readCounter(node)
-			isConfirmed = tally.AddAnswer(node.peer.ID, tail.Membership, count)
+			for _, answer := range answers {
+				if !tally.ConfirmsAnswer(answer.tail.Membership, answer.tail.Position) {
+					continue
+				}
+				if answer.count < minCount {
+					run.failRun("stale quorum read: it returned %d after a client had seen %d", answer.count, minCount)
+				}
+				run.checker.minCount, isConfirmed = max(run.checker.minCount, answer.count), true
+			}
 			if !isConfirmed {
 				return
 			}
-			if count < minCount {
-				run.failRun("stale quorum read: it returned %d after a client had seen %d", count, minCount)
-			}
-			run.checker.minCount = max(run.checker.minCount, count)
 			run.counts["quorum reads"]++
 			if len(run.listLeaders()) == 0 {
 				run.counts["quorum reads without a leader"]++
@@ -48,20 +59,18 @@ func (run *faultRun) submitQuorumRead() {
 	}
 }
 
-// confirmsRead reports whether the nodes confirm a value of key, at one instant.
+// confirmsRead reports whether the nodes confirm the value of key that any of them has, at one instant.
 func (s *simulator) confirmsRead(key []byte, ids ...topology.NodeID) bool {
 	var reads kv.ReadSet
 	reads.AddKey(key)
 	var tally ReadTally
 	for _, id := range ids {
-		node := s.getNode(id)
-		tail, isUsable := node.replica.GetLogTail()
-		value, _ := kv.View{Source: node.store, Prefix: node.replica.GetDataPrefix()}.Get(key)
-		if isUsable && !tail.MayChange(&reads) && tally.AddAnswer(id, tail.Membership, value) {
-			return true
-		}
+		tally.AddPosition(id, s.getNode(id).replica.GetStatus().Position)
 	}
-	return false
+	return slices.ContainsFunc(ids, func(id topology.NodeID) bool {
+		tail, isUsable := s.getNode(id).replica.GetLogTail()
+		return isUsable && !tail.MayChange(&reads) && tally.ConfirmsAnswer(tail.Membership, tail.Position)
+	})
 }
 
 func TestQuorumReadIgnoresAMemberWithAnOldDisk(t *testing.T) {
@@ -101,13 +110,28 @@ func TestQuorumReadIsHeldBackByAnUnappliedMembershipChange(t *testing.T) {
 }
 
 func TestQuorumReadCountsOnlyAnswersUnderOneMembership(t *testing.T) {
-	earlier := Membership{Index: 1, Voters: []uint64{1, 2, 3}}
-	joint := Membership{Index: 2, Voters: []uint64{3, 4, 5}, OutgoingVoters: earlier.Voters}
+	joint := Membership{Index: 2, Voters: []uint64{3, 4, 5}, OutgoingVoters: []uint64{1, 2, 3}}
+	position := LogPosition{Last: EntryID{Term: 1, Index: 5}, MembershipIndex: 2}
 	var tally ReadTally
-	require.False(t, tally.AddAnswer(3, joint, "answer"))
-	require.False(t, tally.AddAnswer(1, earlier, "answer"))
-	require.False(t, tally.AddAnswer(4, joint, "answer"))
-	require.True(t, tally.AddAnswer(2, joint, "answer"))
+	tally.AddPosition(3, position)
+	tally.AddPosition(1, LogPosition{Last: position.Last, MembershipIndex: 1})
+	tally.AddPosition(4, position)
+	require.False(t, tally.ConfirmsAnswer(joint, position))
+	tally.AddPosition(2, position)
+	require.True(t, tally.ConfirmsAnswer(joint, position))
+}
+
+func TestQuorumReadNeedsALogAsHighAsThoseOfAQuorum(t *testing.T) {
+	membership := Membership{Index: 1, Voters: []uint64{1, 2, 3}}
+	newPosition := func(term, index uint64) LogPosition {
+		return LogPosition{Last: EntryID{Term: term, Index: index}, MembershipIndex: 1}
+	}
+	var tally ReadTally
+	tally.AddPosition(1, newPosition(1, 9))
+	tally.AddPosition(2, newPosition(2, 5))
+	require.False(t, tally.ConfirmsAnswer(membership, newPosition(1, 9)), "a longer log of an earlier term")
+	require.False(t, tally.ConfirmsAnswer(membership, newPosition(2, 4)))
+	require.True(t, tally.ConfirmsAnswer(membership, newPosition(2, 5)))
 }
 
 func (run *faultRun) runQuorumReader() {

@@ -58,13 +58,11 @@ func TestSupersededMemberNeitherVotesNorConfirmsARead(t *testing.T) {
 				s.isolateGroup(topology.NodeID(voterCount))
 			}
 			lagging := s.resumeAfterCopy(func(*simulatedNode) {})
-			var tally ReadTally
 			for _, node := range lagging {
-				tail, isUsable := node.replica.GetLogTail()
+				_, isUsable := node.replica.GetLogTail()
 				require.True(t, isUsable)
-				tally.AddFences(node.peer.ID, tail.Fences)
-				require.False(t, tally.AddAnswer(node.peer.ID, tail.Membership, readCounter(node)))
 			}
+			require.False(t, s.confirmsRead(unwrittenKey, listNodeIDs(lagging)...))
 			s.requireNoLeader(10*time.Second, lagging)
 			s.requireAgreement(2)
 			return 0

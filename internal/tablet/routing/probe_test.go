@@ -125,16 +125,27 @@ func (delayed *delayedTablet) answerCall(ctx context.Context, self topology.Peer
 	return reply, clock.Sleep(ctx, time.Duration(delay))
 }
 
+// answerFunc scripts the reply of the member self.
+type answerFunc func(
+	ctx context.Context, self topology.Peer, members []topology.Peer, request wire.CallRequest,
+) (wire.CallReply, error)
+
 func runDelayedTablet(t *testing.T, test func(*testing.T, *delayedTablet)) {
+	delayed := &delayedTablet{}
+	delayed.runTest(t, delayed.answerCall, func(t *testing.T) { test(t, delayed) })
+}
+
+func (delayed *delayedTablet) runTest(t *testing.T, answer answerFunc, test func(*testing.T)) {
 	credentials := rpctest.NewCredentials(t)
 	synctest.Test(t, func(t *testing.T) {
-		delayed, members := &delayedTablet{listeners: map[string]pipeListener{}}, make([]topology.Peer, 8)
+		members := make([]topology.Peer, 8)
+		delayed.listeners = map[string]pipeListener{}
 		for index := range members {
 			self := topology.Peer{ID: topology.NodeID(index + 1), Address: string(rune('a' + index))}
 			listener, server := make(pipeListener, 64), rpc.NewServer(self.ID, credentials, &rpc.Meter{})
 			members[index], delayed.listeners[self.Address] = self, listener
 			wire.CallMethod.Handle(server, func(ctx context.Context, request wire.CallRequest) (wire.CallReply, error) {
-				return delayed.answerCall(ctx, self, members, request)
+				return answer(ctx, self, members, request)
 			})
 			go func() { _ = server.Serve(listener) }()
 			defer server.Close()
@@ -143,7 +154,7 @@ func runDelayedTablet(t *testing.T, test func(*testing.T, *delayedTablet)) {
 		defer client.Close()
 		defer time.Sleep(time.Minute)
 		delayed.router = NewRouter(client, func(wire.ID) []topology.Peer { return members })
-		test(t, delayed)
+		test(t)
 	})
 }
 

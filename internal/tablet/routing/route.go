@@ -46,10 +46,8 @@ type route struct {
 	// baseIndex is from the last reply of a leader, which arrived at leaderRepliedAt.
 	baseIndex       uint64
 	leaderRepliedAt time.Time
-	// callAnsweredAt is like leaderRepliedAt, but leaves out probes, which a leader answers even if it can serve no call.
-	callAnsweredAt time.Time
-	// hedgedAt is the start of the last quorum read that has counted towards Router.quorumReadDelay.
-	hedgedAt time.Time
+	// readerID has answered the last quorum read.
+	readerID topology.NodeID
 	// releasedIDs await the next call of releaseMethod.
 	releasedIDs []kv.RequestID
 
@@ -65,16 +63,12 @@ type route struct {
 	probedMemberIndex int
 	// probeRoundTrip is that of the probes that a leader has answered. Its timeout applies to calls.
 	probeRoundTrip latency.Estimate
-	// viewRoundTrip is that of the calls of CallView that a leader has answered, and of confirmed quorum reads.
-	// A quorum read starts after its timeout.
-	viewRoundTrip latency.Estimate
 }
 
 func newRoute(router *Router, id wire.ID) *route {
 	return &route{
 		router: router, id: id, changed: make(chan struct{}), probes: map[path]*probeState{},
 		probeRoundTrip: latency.Estimate{MinTimeout: minSlowCallDelay, MaxTimeout: probeTimeout},
-		viewRoundTrip:  latency.Estimate{MinTimeout: minQuorumReadDelay, MaxTimeout: probeTimeout},
 	}
 }
 
@@ -134,8 +128,7 @@ func (r *route) suspectTarget(destination *target) {
 func (r *route) noteLeaderReply(reply wire.CallReply) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	now := time.Now()
-	r.baseIndex, r.leaderRepliedAt, r.callAnsweredAt = reply.Applied, now, now
+	r.baseIndex, r.leaderRepliedAt = reply.Applied, time.Now()
 }
 
 func (r *route) getSlowCallDelay() time.Duration {
@@ -169,6 +162,14 @@ func (r *route) addWaiter() (removeWaiter func()) {
 }
 
 // The methods below require r.mutex.
+
+// getLeaderID returns 0 while calls have to wait.
+func (r *route) getLeaderID() topology.NodeID {
+	if r.target == nil || r.target.isSuspect {
+		return 0
+	}
+	return r.target.path.node.ID
+}
 
 func (r *route) replaceTarget(next *target) {
 	if r.target != nil {

@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"restripe/internal/base/clock"
 	"restripe/internal/base/codec"
 	"restripe/internal/base/errkind"
@@ -45,7 +47,9 @@ type Router struct {
 	minRestoreEpoch, answeredRestoreEpoch atomic.Uint32
 	packetChecks                          packetChecks
 	outageTimeout                         time.Duration
-	quorumReadDelay                       hedgeDelay
+	// servers maps a topology.NodeID to its *serverState, and hedgeDelays the name of a method to its *hedgeDelay.
+	servers, hedgeDelays sync.Map
+	viewCalls            *rate.Limiter
 	// pinnedRestoreEpoch is nil unless pinsRestoreEpoch is set and a leader has answered a probe.
 	pinnedRestoreEpoch atomic.Pointer[uint32]
 	pinsRestoreEpoch   bool
@@ -54,7 +58,10 @@ type Router struct {
 // NewRouter returns a router that starts its search for a leader at listCandidates. Candidates may
 // be stale, dead or non-members, and may have ID 0.
 func NewRouter(client *rpc.Client, listCandidates func(wire.ID) []topology.Peer) *Router {
-	return &Router{client: client, listCandidates: listCandidates, clock: clock.NewShared()}
+	return &Router{
+		client: client, listCandidates: listCandidates, clock: clock.NewShared(),
+		viewCalls: rate.NewLimiter(viewCallRate, viewCallBurst),
+	}
 }
 
 // SetOutageTimeout makes calls wait for timeout even if their tablet has no quorum. They keep their request IDs, which a
@@ -104,12 +111,19 @@ func (r *route) sendRequest(ctx context.Context, p path, request wire.CallReques
 // as it is, errkind.Unavailable if the tablet has no leader, or ErrUnknownOutcome.
 func Call[Response any](
 	ctx context.Context, router *Router, id wire.ID, method string, request any,
+) (Response, error) {
+	return callEncoded[Response](ctx, router.getRoute(id).callLeader, method, request)
+}
+
+func callEncoded[Response any](
+	ctx context.Context, call func(context.Context, string, []byte) ([]byte, error), method string, request any,
 ) (response Response, err error) {
+	defer timing.GetTrace(ctx).StartWait(timing.MetadataPhase).Finish()
 	encoded, err := codec.TryEncode(request)
 	if err != nil {
 		return response, errkind.Invalid.Errorf("request of %s: %w", method, err)
 	}
-	body, err := router.getRoute(id).callLeader(ctx, method, encoded)
+	body, err := call(ctx, method, encoded)
 	if err != nil {
 		return response, err
 	}
@@ -118,7 +132,6 @@ func Call[Response any](
 
 // callLeader keeps the RequestID once an attempt may have been applied.
 func (r *route) callLeader(ctx context.Context, method string, body []byte) ([]byte, error) {
-	defer timing.GetTrace(ctx).StartWait(timing.MetadataPhase).Finish()
 	request := wire.CallRequest{Method: method, Body: body}
 	_, _ = rand.Read(request.Request.Random[:])
 	mayBeApplied, stepCount := false, r.router.clock.CountForwardSteps()
@@ -147,6 +160,7 @@ func (r *route) callLeader(ctx context.Context, method string, body []byte) ([]b
 			r.suspectTarget(destination)
 		case reply.Disposition == wire.DispositionAnswered:
 			r.router.answeredRestoreEpoch.Store(reply.RestoreEpoch)
+			r.router.getServer(destination.path.node.ID).recordAnswer()
 			r.noteLeaderReply(reply)
 			// An earlier attempt could still arrive, and must then find the outcome.
 			if reply.HasOutcome && !mayBeApplied {

@@ -29,6 +29,8 @@ type CallRequest struct {
 	Caller *rpc.Caller `cbor:"270,keyasint,omitempty"`
 	// IsQuorumRead asks any member for its own answer to a method of HandleView.
 	IsQuorumRead bool `cbor:"22,keyasint,omitempty"`
+	// IsPositionRequest asks any member for its LogPosition alone. Method is set for the sake of its authorization.
+	IsPositionRequest bool `cbor:"26,keyasint,omitempty"`
 	// CallerClock was read when the caller sent the request.
 	CallerClock WallClock `cbor:"16,keyasint,omitzero"`
 	// MinRestoreEpoch makes a host of an earlier epoch reply as one without the replica.
@@ -78,7 +80,9 @@ type CallReply struct {
 	AbsentVoters []topology.Peer `cbor:"21,keyasint,omitempty"`
 	// RecordFailure says why the replica answers no poll of a recovery.
 	RecordFailure string `cbor:"104,keyasint,omitempty"`
-	// Fences is set only in an answer to a quorum read.
+	// Position is set in the reply to IsQuorumRead and IsPositionRequest.
+	Position replica.LogPosition `cbor:"31,keyasint,omitzero"`
+	// Fences repeats those of Position in an answer, for the routers of earlier releases.
 	Fences []replica.Fence `cbor:"30,keyasint,omitempty"`
 }
 
