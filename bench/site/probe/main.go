@@ -18,6 +18,7 @@ import (
 
 	"github.com/google/pprof/profile"
 
+	"restripe/internal/base/qos"
 	"restripe/internal/base/topology"
 	"restripe/internal/rpc"
 	"restripe/internal/telemetry"
@@ -87,7 +88,8 @@ func (nodes *sampler) takeSample() sample {
 }
 
 func (nodes *sampler) sampleNode(address string, taken *sample) error {
-	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
+	// As control traffic, the answers would count against the conversion cap although they cross no link.
+	ctx, cancel := context.WithTimeout(qos.WithClass(context.Background(), qos.ClassLocal), callTimeout)
 	defer cancel()
 	peer := topology.Peer{Address: address}
 	encoded, err := telemetry.GetProfile.Call(ctx, nodes.client, peer, telemetry.ProfileRequest{Kind: "goroutine"})
