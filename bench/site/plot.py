@@ -2,7 +2,7 @@
 import math
 
 from breakdown import MachineSeries, get_network_counter
-from phases import CONVERSION_CAP
+from phases import CONVERSION_CAP, REPAIR_CAP
 from report import Latencies, get_median
 
 WIDTH, HEIGHT, LEFT, RIGHT, PANEL_GAP = 900, 440, 60, 20, 24
@@ -29,7 +29,7 @@ class Image:
     def add_legend(self, y, title, entries):
         self.add_text(LEFT, y, title)
         for index, (text, color) in enumerate(reversed(entries)):
-            x = WIDTH - RIGHT - 110 * (index + 1)
+            x = WIDTH - RIGHT - 120 * (index + 1)
             self.add_line([(x, y - 4), (x + 16, y - 4)], color, 2.5)
             self.add_text(x + 21, y, text)
 
@@ -117,7 +117,8 @@ def draw_waves(report):
     for panel in panels:
         panel.draw_panel(image, left, pixels_per_second, traffic_axis, latency_axis)
         left += panel.seconds * pixels_per_second + PANEL_GAP
-    image.add_legend(TRAFFIC_TOP - 14, "Traffic, in % of all links", [("conversion", BLUE), ("repair", ORANGE)])
+    image.add_legend(TRAFFIC_TOP - 14, "Traffic, in % of all links",
+                     [("conversion", BLUE), (f"repair, cap {100 * REPAIR_CAP:.0f}", ORANGE)])
     image.add_legend(LATENCY_TOP - 14, f"p99 of the median gateway per {LATENCY_SECONDS} s, in ms",
                      [("GET", GREEN), ("bare TCP", GRAY)])
     node_count = sum(entry["node_count"] for entry in report.site.list_machines("storage"))
