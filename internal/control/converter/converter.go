@@ -57,11 +57,15 @@ type Dependencies struct {
 type Converter struct {
 	*Dependencies
 	workers *workerTable
+	turns   *turnQueue
 }
 
 // New returns a converter without workers.
 func New(dependencies Dependencies) *Converter {
-	return &Converter{&dependencies, newWorkerTable(dependencies.Shares, &dependencies.Index.Backoffs)}
+	return &Converter{
+		Dependencies: &dependencies, turns: newTurnQueue(dependencies.Limits.budget),
+		workers: newWorkerTable(dependencies.Shares, &dependencies.Index.Backoffs),
+	}
 }
 
 func (converter *Converter) newStepRunner(
@@ -146,11 +150,15 @@ func readVolumeState(leader *tablet.Leader, id shard.VolumeID) (volumemeta.Volum
 	})
 }
 
+// runNextStep runs a step only if it was decided after its turn. A worker that has no further step takes none.
 func (converter *Converter) runNextStep(
 	ctx context.Context, id shard.VolumeID, running *worker,
 ) (more bool, idleTime time.Duration, err error) {
-	if err := converter.Limits.waitForStep(ctx, running.class); err != nil {
-		return false, 0, err
+	turn := running.requiredTurn
+	if turn != noTurn {
+		if err := converter.turns.waitForTurn(ctx, running.class, turn); err != nil {
+			return false, 0, err
+		}
 	}
 	state, err := readVolumeState(converter.Leader, id)
 	if err != nil {
@@ -162,6 +170,11 @@ func (converter *Converter) runNextStep(
 		converter.workers.mustYield(step) {
 		return false, 0, nil
 	}
+	if getTurnSize(step.Action) > turn {
+		running.requiredTurn = getTurnSize(step.Action)
+		return true, 0, nil
+	}
+	running.requiredTurn = noTurn
 	stepCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	runner := converter.newStepRunner(state, environment, step)

@@ -95,14 +95,6 @@ func NewProcessLimits(controlBudget *budget.ControlBudget, coreCount int) *Proce
 	}
 }
 
-// waitForStep returns once a worker of class may decide and run its next step.
-func (limits *ProcessLimits) waitForStep(ctx context.Context, class qos.Class) error {
-	if class == qos.ClassRepair {
-		return limits.budget.WaitForTurn(ctx, budget.RepairWork)
-	}
-	return limits.budget.WaitForTurn(ctx, budget.StepWork)
-}
-
 // isPaced reports whether step waits for waveFanOuts. No step of a repair does.
 func isPaced(step planner.Step, clusterMap *cluster.Map) bool {
 	return step.IsConversion && clusterMap.Wave.IsActive() && clusterMap.Settings.ConversionCap < 1
@@ -119,15 +111,15 @@ func isSealBeforeSplit(step planner.Step, clusterMap *cluster.Map) bool {
 
 // selectPacer returns the wait that precedes step, or nil.
 func (converter *Converter) selectPacer(step planner.Step, clusterMap *cluster.Map) func(context.Context) error {
+	speedup := getFanOutSpeedup(clusterMap, converter.Shares.GetFraction(workload.Kind(step.Class)))
 	switch {
 	case isPaced(step, clusterMap):
-		speedup := getFanOutSpeedup(clusterMap, converter.Shares.GetFraction(workload.Kind(step.Class)))
 		if isSealBeforeSplit(step, clusterMap) {
 			speedup = maxFanOutSpeedup
 		}
 		return func(ctx context.Context) error { return converter.Limits.waveFanOuts.waitForTurn(ctx, speedup) }
 	case beginsCappedBuild(step, clusterMap):
-		return converter.Limits.selectRamp(step).waitForTurn
+		return func(ctx context.Context) error { return converter.Limits.selectRamp(step).waitForTurn(ctx, speedup) }
 	}
 	return nil
 }
@@ -169,7 +161,8 @@ func (ramp *buildRamp) addVacancy() {
 	}
 }
 
-func (ramp *buildRamp) waitForTurn(ctx context.Context) error {
+// waitForTurn divides the interval before this build by speedup.
+func (ramp *buildRamp) waitForTurn(ctx context.Context, speedup float64) error {
 	select {
 	case ramp.turn <- struct{}{}:
 		defer func() { <-ramp.turn }()
@@ -183,7 +176,7 @@ func (ramp *buildRamp) waitForTurn(ctx context.Context) error {
 	}
 	select {
 	case <-ramp.vacancies:
-	case <-time.After(ramp.interval - time.Since(ramp.grownAt)):
+	case <-time.After(time.Duration(float64(ramp.interval)/speedup) - time.Since(ramp.grownAt)):
 		ramp.grownAt = time.Now()
 	case <-ctx.Done():
 		return ctx.Err()

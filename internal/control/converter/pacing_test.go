@@ -1,12 +1,16 @@
 package converter
 
 import (
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/base/budget"
+	"restripe/internal/base/qos"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
@@ -72,12 +76,12 @@ func TestRampDelaysOnlyTheBuildsThatReplaceNone(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ramp, startedAt := newBuildRamp(4), time.Now()
 		for range maxVacancyCount + 1 + 10 {
-			require.NoError(t, ramp.waitForTurn(t.Context()))
+			require.NoError(t, ramp.waitForTurn(t.Context(), 1))
 		}
 		require.Equal(t, time.Second, time.Since(startedAt))
 		for range 100 {
 			ramp.addVacancy()
-			require.NoError(t, ramp.waitForTurn(t.Context()))
+			require.NoError(t, ramp.waitForTurn(t.Context(), 1))
 		}
 		require.Equal(t, time.Second, time.Since(startedAt))
 	})
@@ -94,4 +98,46 @@ func TestPacedStepFollowsTheLatestMap(t *testing.T) {
 	require.True(t, runner.refreshStep(draining))
 	require.NotEqual(t, target, runner.step.Next.Operation.Pending[0].Node)
 	require.False(t, runner.refreshStep(healthy), "the lost node has returned")
+}
+
+func TestTabletWithTheLongestBacklogHasAFasterRamp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ramp, startedAt := newBuildRamp(4), time.Now()
+		for range maxVacancyCount + 1 + 10*maxFanOutSpeedup {
+			require.NoError(t, ramp.waitForTurn(t.Context(), maxFanOutSpeedup))
+		}
+		require.Equal(t, time.Second, time.Since(startedAt))
+	})
+}
+
+type overloadedMeter struct{}
+
+func (overloadedMeter) MeasureDelay(time.Time) time.Duration { return time.Second }
+
+// measureTurns returns the time for which stepCount concurrent steps wait once the budget is at its minimum rate.
+func measureTurns(t *testing.T, size turnSize, stepCount int) (duration time.Duration) {
+	synctest.Test(t, func(t *testing.T) {
+		queue := newTurnQueue(budget.NewControlBudget(1, overloadedMeter{}))
+		for range 200 {
+			require.NoError(t, queue.waitForTurn(t.Context(), qos.ClassConversion, wholeTurn))
+		}
+		startedAt := time.Now()
+		var steps sync.WaitGroup
+		for range stepCount {
+			steps.Go(func() { assert.NoError(t, queue.waitForTurn(t.Context(), qos.ClassConversion, size)) })
+		}
+		steps.Wait()
+		duration = time.Since(startedAt)
+		// The budget's timer stops.
+		time.Sleep(time.Minute)
+	})
+	return duration
+}
+
+func TestStepsThatOnlySwapARecordShareTurns(t *testing.T) {
+	const turnCount = 10
+	expected := measureTurns(t, wholeTurn, turnCount)
+	require.Greater(t, expected, time.Second)
+	require.Equal(t, expected, measureTurns(t, sharedTurn, turnCount*maxSharedTurnSteps))
+	require.Greater(t, measureTurns(t, sharedTurn, turnCount*maxSharedTurnSteps+1), expected)
 }

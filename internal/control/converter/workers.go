@@ -93,6 +93,8 @@ func selectPool(step planner.Step, clusterMap *cluster.Map) workerPool {
 type worker struct {
 	workerPool
 	startedAt time.Time
+	// requiredTurn precedes the next decision. It belongs to the worker's goroutine.
+	requiredTurn turnSize
 	// isSalvaging means that the worker began to repair a volume that may have undecodable blocks. Finding those takes
 	// long.
 	isSalvaging bool
@@ -245,7 +247,7 @@ func (workers *workerTable) addWorkers(view *volumeindex.View, startWorker func(
 			!workers.backoffs.IsDue(id, clusterMap, class) {
 			continue
 		}
-		started := &worker{workerPool: pool, startedAt: time.Now()}
+		started := &worker{workerPool: pool, startedAt: time.Now(), requiredTurn: getTurnSize(step.Action)}
 		started.isSalvaging = pool == workerPool{class: qos.ClassRepair} &&
 			(entry.GetFaultTolerance() < 0 || step.Action == planner.Decode)
 		if started.isSalvaging {
