@@ -339,11 +339,11 @@ func (compactor *Compactor) recordPassOutcome(err error) {
 	}
 }
 
-// GetLastFailure returns the error behind PackingSummary.Failure.
-func (compactor *Compactor) GetLastFailure() error {
+// HasLinkFailure reports whether the latest pass has failed on a link of this leader, which another leader may avoid.
+func (compactor *Compactor) HasLinkFailure() bool {
 	compactor.stateMutex.Lock()
 	defer compactor.stateMutex.Unlock()
-	return compactor.lastFailure
+	return volumeindex.IsLinkError(compactor.lastFailure)
 }
 
 // listVolumes describes all volumes from the index.

@@ -22,7 +22,6 @@ import (
 	"restripe/internal/control/allocator"
 	"restripe/internal/control/collector"
 	"restripe/internal/control/controltest"
-	"restripe/internal/control/converter"
 	"restripe/internal/control/packing"
 	"restripe/internal/control/reporting"
 	"restripe/internal/control/volumeindex"
@@ -247,7 +246,7 @@ func TestOnlyLinkErrorsOfMovesCountAsFailedWork(t *testing.T) {
 		linkErr: true, errkind.EncodeError(linkErr).DecodeError(): false, errkind.NoSpace: false, nil: false,
 	} {
 		compactor.recordPassOutcome(passErr)
-		require.Equal(t, isExpected, converter.IsLinkError(compactor.GetLastFailure()), "error %v", passErr)
+		require.Equal(t, isExpected, compactor.HasLinkFailure(), "error %v", passErr)
 	}
 }
 

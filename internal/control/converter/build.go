@@ -20,8 +20,6 @@ import (
 	"restripe/internal/control/volumeindex"
 	"restripe/internal/control/workload"
 	"restripe/internal/metadata/volumemeta"
-	"restripe/internal/rpc"
-	"restripe/internal/rpc/health"
 	"restripe/internal/shard"
 	"restripe/internal/storage"
 	"restripe/internal/storage/build"
@@ -423,9 +421,9 @@ func (runner *stepRunner) reserveSpace(
 func (runner *stepRunner) failBuild(next *volumemeta.Volume, failedNode topology.NodeID, cause error) stepResult {
 	switch {
 	case errors.Is(cause, context.Canceled) || errors.Is(cause, storage.ErrObsoleteLeader):
-	case IsLinkError(cause):
+	case volumeindex.IsLinkError(cause):
 		failure := runner.Index.Backoffs.GetFailure(next.ID)
-		if failure != nil && IsLinkError(failure.Cause) &&
+		if failure != nil && volumeindex.IsLinkError(failure.Cause) &&
 			time.Since(failure.Since) >= volumeindex.PersistentFailureDuration {
 			state := runner.state
 			state.Volume = *next
@@ -449,10 +447,4 @@ func (runner *stepRunner) failBuild(next *volumemeta.Volume, failedNode topology
 		runner.Index.WriteFailures.RecordWriteFailure(runner.Cluster.GetMap().Nodes[failedNode], 1, cause)
 	}
 	return stepResult{next: next, err: volumeindex.MarkStorageError(cause)}
-}
-
-// IsLinkError reports whether err is the failure of a connection, as opposed to an answer.
-func IsLinkError(err error) bool {
-	return errors.Is(err, rpc.ErrTransport) || errors.Is(err, health.ErrUnreachable) ||
-		errors.Is(err, build.ErrBrokenLink)
 }

@@ -8,6 +8,9 @@ import (
 	"restripe/internal/base/errkind"
 	"restripe/internal/cluster"
 	"restripe/internal/control/planner"
+	"restripe/internal/rpc"
+	"restripe/internal/rpc/health"
+	"restripe/internal/storage/build"
 )
 
 const (
@@ -40,6 +43,12 @@ type storageError struct{ error }
 func MarkStorageError(err error) error { return storageError{err} }
 
 func (err storageError) Unwrap() error { return err.error }
+
+// IsLinkError reports whether err is the failure of a connection, as opposed to an answer.
+func IsLinkError(err error) bool {
+	return errors.Is(err, rpc.ErrTransport) || errors.Is(err, health.ErrUnreachable) ||
+		errors.Is(err, build.ErrBrokenLink)
+}
 
 func isStorageError(err error) bool {
 	_, isStorage := errors.AsType[storageError](err)
