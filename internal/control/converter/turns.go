@@ -17,7 +17,8 @@ type turnSize uint8
 
 const (
 	noTurn turnSize = iota
-	// sharedTurn is for a step that only swaps a record. Concurrent commits of one tablet share Raft's messages and syncs.
+	// sharedTurn is for a step that only swaps a record. Concurrent commits of one tablet share Raft's messages and
+	// syncs.
 	sharedTurn
 	// wholeTurn is for a step that calls the nodes of its volume.
 	wholeTurn
