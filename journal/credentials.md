@@ -39,3 +39,30 @@ revoked certificate would refuse that server until the ticket expired. Each cont
 `operator` includes `keys`, because a backup holds every secret anyway. `admin` in an earlier certificate is read as `operator`.
 A probe from a storage node or gateway no longer sets caps, the pause or the root's record. A node that only such a witness reaches keeps its last caps.
 A node registers with the roles that it reports, so replication also checks the receiver's certificate. Otherwise a storage certificate could get a replica of the root.
+
+## The certificate of a storage node
+
+**Problem.** It could read every shard of the cluster, write every unwritten block, and register any number of nodes, which would then receive new shards. A site has 4,000 such files.
+A node needs other nodes' shards only for the builds that a tablet's leader gives it.
+
+| Option | Result |
+|---|---|
+| The node that is read asks the tablet | Not built. It adds a call per build and source, and a repair would depend on one more path |
+| The leader signs a grant with its TLS key | Not built. Each request would carry a certificate and a signature of about 500 bytes, an eighth of a small object's read |
+| A key per node, and a token per node and volume (chosen) | 9 bytes per request, no call, and no state but the node's key |
+
+The cluster's key is in the map, which no storage certificate can fetch. Each node gets its own derived key in its `ProtectionRecord`, so it verifies tokens after a restart without the root.
+`Map.LocateShard` adds the token, so no kind of build can forget it. That costs two SHA-256 blocks: 214 ns per location at a load average of 60, or 3 µs for the 15 locations of a gateway's read, which needs none.
+`storage.Derive` makes the callee read its own shards and send the result anywhere, so it verifies the tokens of the callee's locations too.
+
+A build that lacked a token could fall back to another source unnoticed. So 37 cluster tests of conversion, repair and packing ran once with a print at the refusal, and it never appeared.
+
+A relay passes the name in a storage certificate to the root, which refuses a new node ID or a new address under another name. Requiring the name at every registration was rejected:
+nodes that share a certificate would stop at the upgrade, and two running nodes may exchange their names (F313).
+
+What remains:
+
+- Tokens do not expire, and are not bound to their holder. A compromised node keeps access to the volumes that it has built, until its certificate is revoked.
+- A node verifies nothing until it has received its first record. That follows its first registration, an upgrade, or the corruption of that file.
+- A monitor can read the map, so a monitor's and a storage node's certificates together read every shard.
+- A certificate can register under its own name with the ID of a node that has stopped.

@@ -47,6 +47,19 @@ Rehearsals of the site run had 1 to 3 incomplete calls per rack loss. The code s
 | A delegate was in the rack, so its 120 nodes in other racks were unknown | The nodes without an answer are probed again through their secondary delegates |
 | The rack's nodes do not answer, and are not yet confirmed to be down | None. For those 4 to 6 s, unknown is the truth |
 
+## Using the whole deadline
+
+A later run on 3,960 nodes, of whose machines the hypervisor took 15% in the mean, had 11 incomplete calls of 472.
+
+| What they lacked | Calls | Change |
+|---|---|---|
+| A voter of a new leader, or a current summary | 2 | The root asks that tablet again every 100 ms until the deadline. It had kept the first answer |
+| 1 to 13 nodes, after 0.9 to 1.3 s | 4 | A third probe. A delegate hands over a late answer only with its next call |
+| One or two tablets, after 1.6 to 1.7 s | 2 | The deadline is 1.4 s instead of 1.2. The client took up to 0.5 s beyond it, so it cannot rise further |
+| 121 to 810 nodes, in two cases after more than 2 s | 3 | None. In a rack loss, unknown is the truth for some seconds, and a stalled root misses any deadline |
+
+The changes follow from those records, and their effect on a site was not measured.
+
 ## Audits after a restart of the metadata servers
 
 This was not reproduced. A node's epoch, which triggers audits, rises only when its process restarts or its disk fails a check, and no longer when it is wrongly marked down.
