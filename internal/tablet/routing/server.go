@@ -10,7 +10,8 @@ import (
 )
 
 const (
-	// A server is bypassed while over bypassShare of the views of its leaders are late. A hedged view costs both paths.
+	// A server is bypassed while hedges answer over bypassShare of the views of its leaders. Being late is not enough:
+	// a stall of the router makes every view late, and the calls of a bypass would prolong it.
 	bypassShare = 0.25
 	// serverSampleWindow is the time constant of a server's means, in samples.
 	serverSampleWindow = 16
@@ -24,8 +25,8 @@ const (
 // samples. It is safe for concurrent use.
 type serverState struct {
 	mutex sync.Mutex
-	// lateShare is that of the views that have started at the server's leaders.
-	lateShare     float64
+	// hedgeWinShare is that of the views at the server's leaders that a hedge has answered.
+	hedgeWinShare float64
 	bypassedCount int
 	// answeredAt is the time of a leader's last answer to a call.
 	answeredAt time.Time
@@ -54,19 +55,19 @@ func getOrAdd[Value any, Key comparable](values *sync.Map, key Key) *Value {
 func (server *serverState) shouldBypass() bool {
 	server.mutex.Lock()
 	defer server.mutex.Unlock()
-	if server.lateShare <= bypassShare {
+	if server.hedgeWinShare <= bypassShare {
 		return false
 	}
 	server.bypassedCount++
 	return server.bypassedCount%leaderSampleInterval != 0
 }
 
-func (server *serverState) recordView(isLate bool) {
+func (server *serverState) recordView(hasHedgeWon bool) {
 	server.mutex.Lock()
 	defer server.mutex.Unlock()
-	server.lateShare -= server.lateShare / serverSampleWindow
-	if isLate {
-		server.lateShare += 1.0 / serverSampleWindow
+	server.hedgeWinShare -= server.hedgeWinShare / serverSampleWindow
+	if hasHedgeWon {
+		server.hedgeWinShare += 1.0 / serverSampleWindow
 	}
 }
 

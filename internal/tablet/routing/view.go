@@ -12,8 +12,8 @@ import (
 
 // A view is a read that the leader or a quorum read can answer. The leader needs two round trips, and passes through
 // one machine four times. A quorum read needs one round trip and no particular machine, but costs the router several
-// calls. So views start at the leader, and a quorum read hedges those that are late. A server whose views are often
-// late is bypassed. See journal/leaderless-lookups.md.
+// calls. So views start at the leader, and a quorum read hedges those that are late. A server that often loses to the
+// hedge is bypassed. See journal/leaderless-lookups.md.
 
 const (
 	// A view is late after hedgeDelayFactor times the mean duration of the quorum reads of its method. That mean rises
@@ -100,7 +100,8 @@ func (r *route) callView(ctx context.Context, method string, body []byte) ([]byt
 				readFromQuorum(true, func() {})
 			}
 		})
-		defer func() { leader.recordView(!timer.Stop()) }()
+		defer timer.Stop()
+		defer func() { leader.recordView(confirmed.Load() != nil) }()
 	}
 	var response []byte
 	err := ctx.Err()

@@ -196,3 +196,13 @@ func TestViewsThatBypassTheLeaderFindItsSuccessor(t *testing.T) {
 		require.Same(t, v.router.getServer(2), v.router.getRoute(testTablet).getLeaderServer())
 	})
 }
+
+func TestLeaderThatIsLateButFasterThanTheHedgeIsNotBypassed(t *testing.T) {
+	runViewTablet(t, func(t *testing.T, v *viewTablet) {
+		const viewCount = 100
+		v.setLeaderDelay(minHedgeDelay - roundTrip/2)
+		v.runViews(t, viewCount, 50*time.Millisecond, 10)
+		require.EqualValues(t, viewCount, v.readerCallCount.Load())
+		require.EqualValues(t, viewCount, v.leaderCallCount.Load())
+	})
+}
