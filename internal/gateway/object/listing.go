@@ -61,8 +61,8 @@ func (lister *lister) listFirstRange(
 	keys, shares := bucket.LocateKeys(max(request.Keys.Start, request.GetRemainingKeys().Start))
 	request.Keys = keys
 	listTablet := func(id tablet.ID, request metadata.ListRequest) (metadata.ListPage, error) {
-		page, err := method.CallView(ctx, lister.cluster.Router, id, request)
-		return page, lister.buckets.ResolveClosedMarker(ctx, bucket, tabletcall.ClassifyError(err), nil)
+		page, err := tabletcall.InvokeView(ctx, lister.cluster, method, id, request)
+		return page, lister.buckets.ResolveClosedMarker(ctx, bucket, err, nil)
 	}
 	if len(shares) == 1 {
 		page, err := listTablet(shares[0].Tablet, request)

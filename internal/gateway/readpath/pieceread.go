@@ -81,7 +81,7 @@ func (stream *Stream) lookUpPiece(
 		Content: stream.address.Content, IsMultipart: stream.isMultipart, IsEncrypted: stream.dataKey != nil,
 		Start: earlier.Offset, End: earlier.GetEnd(),
 	}
-	pieces, err := tabletcall.Invoke(ctx, stream.shared.cluster, metadata.ListPieces, stream.tabletID, request)
+	pieces, err := tabletcall.InvokeView(ctx, stream.shared.cluster, metadata.ListPieces, stream.tabletID, request)
 	if err != nil || len(pieces) == 0 || pieces[0].Offset != earlier.Offset || pieces[0].GetEnd() != earlier.GetEnd() {
 		return fresh, false, err
 	}

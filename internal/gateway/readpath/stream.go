@@ -74,7 +74,7 @@ func (stream *Stream) planWindow(purpose windowPurpose) (_ *window, err error) {
 	}
 	isStale := stream.hasStalePieces.Swap(false)
 	if len(stream.pieces) == 0 || isStale {
-		if stream.pieces, err = tabletcall.Invoke(
+		if stream.pieces, err = tabletcall.InvokeView(
 			stream.ctx, stream.shared.cluster, metadata.ListPieces, stream.tabletID, *unread,
 		); err != nil {
 			return nil, err

@@ -27,7 +27,7 @@ func (cache *volumeCache) getVolumeOfPiece(
 	if cached, isCached := cache.records.Get(piece.Extent.Volume); isCached && cached.Version >= piece.VolumeVersion {
 		return cached, nil
 	}
-	volume, err := tabletcall.Invoke(ctx, cache.cluster, volumemeta.GetVolume, tabletID, piece.Extent.Volume)
+	volume, err := tabletcall.InvokeView(ctx, cache.cluster, volumemeta.GetVolume, tabletID, piece.Extent.Volume)
 	if errkind.GetKind(err) == errkind.NotFound {
 		return nil, errkind.Conflict.Errorf("the version that was being read has been freed: %w", err)
 	} else if err != nil {

@@ -43,6 +43,14 @@ func Invoke[Request, Response any](
 	return response, ClassifyError(err)
 }
 
+// InvokeView is Invoke for a read that does not wait for a slow leader; see tablet.Method.CallView.
+func InvokeView[Request, Response any](
+	ctx context.Context, client *mapclient.Client, method tablet.Method[Request, Response], id tablet.ID, request Request,
+) (Response, error) {
+	response, err := method.CallView(ctx, client.Router, id, request)
+	return response, ClassifyError(err)
+}
+
 // RunOnTablets calls each of ids concurrently, and returns the first error after all calls have ended.
 func RunOnTablets(ids []tablet.ID, call func(index int, id tablet.ID) error) error {
 	var calls errgroup.Group
