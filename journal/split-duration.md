@@ -68,3 +68,26 @@ Only smaller batches gain more than the noise within the cap, 6 to 9%, and they 
 and `rack-loss-many-volumes` read 1.047 times the minimum instead of 1.036 to 1.038. With 4 full batches that scenario sent 1.019 and 1.030 times the minimum instead of 1.010 and 1.015.
 
 Without its tail, the last real split would have taken 130 to 140 s, so the target has little margin.
+
+## Steal time in the link's delay
+
+The [third site run](time-breakdown.md) had the stalled machines that the change above lacked. Their scheduling delay was 0, as intended, but the link's delay slowed them instead.
+
+| Steal time in 5 s of a split | Samples | Mean share | Sent, MB/s |
+|---|---|---|---|
+| Under 10% | 1,206 | 1.00 | 12.4 |
+| 40 to 50% | 148 | 0.95 | 12.0 |
+| 50 to 60% | 70 | 0.91 | 11.7 |
+| 60 to 70% | 17 | 0.76 | 10.3 |
+
+Three such machines lost 56 to 66% with and without the wave, so backing off gained them nothing. One held a share of 0.5 and was the last of a rack's repair by 40 s. Without a cap, one with 54% sent 49 MB/s.
+
+The model of `TestStealTimeDiscountsTheQueueingDelay` has a cap of 125 MB/s. Cells give MB/s, and the mean delay in ms.
+
+| The link's delay | 65% stolen, stalls of 40 ms | The same on a link of 30 MB/s | 15% stolen, that link, no stalls |
+|---|---|---|---|
+| Unchanged | 8, 40 | 8, 40 | 29, 12 |
+| Minus the steal time | 125, 40 | 29, 105 | 29, 33 |
+| **Times the share of time in which the machine has run** | 125, 40 | 29, 53 | 29, 14 |
+
+Subtracting suits a maximum. From a median it takes too much, and lets the wave build a queue on every virtual machine.

@@ -28,6 +28,8 @@ const (
 	initialLinkShare = 1.0 / 16
 	// repairFactor makes repair back off later than conversion.
 	repairFactor = 2
+	// minRunningShare bounds the discount for steal time, so that a long queue slows the work on any machine.
+	minRunningShare = 0.25
 
 	summaryIntervalCount = 60
 	maxLoggedShare       = 0.95
@@ -169,12 +171,16 @@ func (scheduler *Scheduler) paceUntilIdle(ctx context.Context, link Link, readSt
 	stealTime := readStealTime()
 	for activeAt := time.Now(); ctx.Err() == nil && time.Since(activeAt) < idleTimeout; {
 		initialLinkBytes := countBuildBytes(link)
-		initialStealTime := stealTime
+		initialStealTime, startedAt := stealTime, time.Now()
 		lateness := measureTimerLateness()
 		stealTime = readStealTime()
-		// A lower rate does not shorten the time that a hypervisor takes from the machine. See journal/split-duration.md.
-		schedulingDelay := max(0, lateness-max(0, stealTime-initialStealTime))
-		queueingDelay := link.GetQueueingDelay()
+		// A lower rate does not shorten the time that a hypervisor takes from the machine. The lateness is a maximum,
+		// which can hold all of that time. The link's delay is a median, which holds its share of it.
+		// See journal/split-duration.md.
+		stolenTime := max(0, stealTime-initialStealTime)
+		schedulingDelay := max(0, lateness-stolenTime)
+		runningShare := max(minRunningShare, 1-float64(stolenTime)/float64(time.Since(startedAt)))
+		queueingDelay := time.Duration(runningShare * float64(link.GetQueueingDelay()))
 		measured := measurement{delay: max(schedulingDelay, queueingDelay)}
 		for class, byteCount := range countBuildBytes(link) {
 			if byteCount != initialLinkBytes[class] {

@@ -24,6 +24,8 @@ type simulatedMachine struct {
 	hasClients     bool
 	// foreignDelay is part of the queueing delay whatever the nodes send.
 	foreignDelay time.Duration
+	// A hypervisor takes stealShare of the time.
+	stealShare float64
 
 	mutex       sync.Mutex
 	nodes       []*simulatedNode
@@ -61,10 +63,12 @@ func (machine *simulatedMachine) startNodes(t *testing.T, nodeCount int) {
 	var pacers sync.WaitGroup
 	t.Cleanup(pacers.Wait)
 	t.Cleanup(cancel)
+	startedAt := time.Now()
+	readStealTime := func() time.Duration { return time.Duration(machine.stealShare * float64(time.Since(startedAt))) }
 	for range nodeCount {
 		node := &simulatedNode{machine: machine, scheduler: newCappedScheduler()}
 		machine.nodes = append(machine.nodes, node)
-		pacers.Go(func() { node.scheduler.RunPacer(ctx, node, func() time.Duration { return 0 }) })
+		pacers.Go(func() { node.scheduler.RunPacer(ctx, node, readStealTime) })
 	}
 	synctest.Wait()
 }
@@ -183,6 +187,38 @@ func TestForeignDelaySlowsOnlyItsMachineAndStopsNothing(t *testing.T) {
 			machine.mutex.Unlock()
 			machine.runBuilds(15*time.Second, qos.ClassConversion)
 			require.EqualValues(t, 1, machine.nodes[0].scheduler.GetShare())
+		})
+	}
+}
+
+func TestStealTimeDiscountsTheQueueingDelay(t *testing.T) {
+	const stallDelay = 40 * time.Millisecond
+	for name, test := range map[string]struct {
+		machine      *simulatedMachine
+		minRate      float64
+		maxMeanDelay time.Duration
+	}{
+		"stalls alone do not slow the work": {
+			&simulatedMachine{bytesPerSecond: 1e10, stealShare: 0.65, foreignDelay: stallDelay},
+			0.99 * float64(defaultCaps.Conversion), 2 * stallDelay,
+		},
+		"a queue beside the stalls stays short": {
+			&simulatedMachine{bytesPerSecond: 30e6, stealShare: 0.65, foreignDelay: stallDelay}, 21e6, 2 * stallDelay,
+		},
+		"little steal time allows little more delay": {
+			&simulatedMachine{bytesPerSecond: 30e6, stealShare: 0.15}, 21e6, 20 * time.Millisecond,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				test.machine.hasClients = true
+				test.machine.startNodes(t, 1)
+				test.machine.runBuilds(10*time.Second, qos.ClassConversion)
+				result := test.machine.runBuilds(time.Minute, qos.ClassConversion)
+				t.Logf("%+v", result)
+				require.Greater(t, result.bytesPerSecond[qos.ClassConversion], test.minRate)
+				require.Less(t, result.meanDelay, test.maxMeanDelay)
+			})
 		})
 	}
 }
