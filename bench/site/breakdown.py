@@ -5,8 +5,9 @@ import math
 import re
 import statistics
 
+from collect import parse_time
 from markdown import format_shares, format_values, print_table
-from phases import CONVERSION_CAP, REPAIR_CAP, get_repair_delay
+from phases import CONVERSION_CAP, REPAIR_CAP
 
 # A storage machine has finished once it has moved this share of its bytes. The rest are polls and keep-alives.
 FINISHED_SHARE = 0.995
@@ -27,7 +28,7 @@ WORKER_STATES = {
     "builders": r"runJobs|callBuilder",
     "other calls": r"",
 }
-# The time of a row is that of the phase, and its bytes are those of a traffic class.
+# The work of the other phases is conversion.
 TRAFFIC_CLASSES = {"gc": ["packing"], "rack-loss": ["conversion", "repair"]}
 
 
@@ -126,8 +127,10 @@ class Work:
             self.storage, self.metadata = ([machine for machine in machines if machine.name not in breakdown.lost_names]
                                            for machines in (self.storage, self.metadata))
         if traffic_class == "repair":
-            self.start = min((step["time"] for machine in self.metadata for step in self.list_steps(machine)),
-                             default=phase["detection_time"] + get_repair_delay(breakdown.site))
+            times = [step["time"] for machine in self.metadata for step in self.list_steps(machine)]
+            self.start, self.end = min(times, default=self.start), max(times, default=self.end)
+        elif traffic_class == "conversion":
+            self.start, self.end = (parse_time(phase["wave"][key]) for key in ("started_at", "ended_at"))
         self.is_merge = phase["name"].endswith("merge")
         self.is_capped = not phase["name"].startswith("uncapped")
         self.link_rate = breakdown.site.link_mbit * 1e6 / 8

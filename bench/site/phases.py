@@ -154,7 +154,7 @@ class Phase:
             if output:
                 self.record["wave"] = json.loads(output)
             return output and self.record["wave"]["state"] not in ("running", "blocked")
-        wait_until(has_ended, ACTION_TIMEOUT, "the wave has ended", interval=1)
+        wait_until(has_ended, ACTION_TIMEOUT, "the wave has ended", interval=2)
         if self.record["wave"]["state"] != "finished":
             raise StepError(f"the wave is {self.record['wave']['state']}")
 

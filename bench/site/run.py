@@ -94,8 +94,11 @@ def initialize_cluster(machine):
 
 def calibrate_machine(machine, _options):
     """Measures the processor, the disk and the network of the idle machines, which are the limits of the report."""
+    end_time = time.monotonic() + machine.site.window_seconds / 3
     if machine.role != "operator":
         calibration.measure_machine(machine)
+    # The next step may follow without a barrier.
+    time.sleep(max(0, end_time - time.monotonic()))
 
 
 def load_data(machine, _options):
