@@ -61,13 +61,3 @@ func readDirectVectors(descriptor int, vectors [][]byte, offset int64) (int, err
 	}
 	return byteCount, err
 }
-
-func writeDirectVectors(descriptor int, vectors [][]byte, offset int64) (int, error) {
-	buffer := <-getBounceBuffers()
-	defer func() { getBounceBuffers() <- buffer }()
-	n := 0
-	for _, vector := range vectors {
-		n += copy(buffer[n:], vector)
-	}
-	return blockingio.Pwritev(descriptor, [][]byte{buffer[:n]}, offset)
-}
