@@ -158,8 +158,11 @@ func TestWriteRefusesInvalidBuffers(t *testing.T) {
 	volume.RequireDurable(volume.Shards)
 }
 
-func TestAuditPunchesJournaledBlocksOfShardWithoutLiveRows(t *testing.T) {
-	ctx, disk, id := qos.WithClass(t.Context(), qos.ClassClient), memfs.New(), shard.ID{Volume: storagetest.VolumeID}
+// startWithoutShardFiles starts a node whose journal holds blockIndexes of a shard, and whose shard directory is empty.
+func startWithoutShardFiles(
+	t *testing.T, id shard.ID, blockIndexes ...int64,
+) (store *shardstore.Store, peer topology.Peer, client *shardclient.Client) {
+	ctx, disk := qos.WithClass(t.Context(), qos.ClassClient), memfs.New()
 	options := shardstore.Options{
 		Directory:        storagetest.ShardDirectory,
 		JournalDirectory: "journal",
@@ -168,7 +171,7 @@ func TestAuditPunchesJournaledBlocksOfShardWithoutLiveRows(t *testing.T) {
 	}
 	crashed, err := shardstore.Open(options)
 	require.NoError(t, err)
-	for _, blockIndex := range []int64{4, 0, 1} {
+	for _, blockIndex := range blockIndexes {
 		ranges, buffer := shard.NewRanges(blockIndex, 1), make(shard.Buffer, shard.GetBufferSize(1))
 		buffer.SetDataTags(id.Volume, id.Role, ranges)
 		require.NoError(t, crashed.Write(ctx, id, ranges, buffer))
@@ -176,7 +179,7 @@ func TestAuditPunchesJournaledBlocksOfShardWithoutLiveRows(t *testing.T) {
 	disk.Crash()
 	_ = crashed.Close()
 	options.Directory = "mountpoint"
-	store, err := shardstore.Open(options)
+	store, err = shardstore.Open(options)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = store.Close() })
 
@@ -189,8 +192,14 @@ func TestAuditPunchesJournaledBlocksOfShardWithoutLiveRows(t *testing.T) {
 		store,
 		shardservice.NewLineageGuard(storage.Lineage{}, func(storage.Lineage) error { return nil }),
 	)
-	client := shardclient.New(rpctest.StartEndpoint(t, credentials, topology.Peer{ID: storagetest.GatewayID}).Client)
-	ctx, location := storage.WithRootLineage(ctx, storage.Lineage{}), storage.Location{Peer: node.Peer, Shard: id}
+	gateway := rpctest.StartEndpoint(t, credentials, topology.Peer{ID: storagetest.GatewayID})
+	return store, node.Peer, shardclient.New(gateway.Client)
+}
+
+func TestAuditPunchesJournaledBlocksOfShardWithoutLiveRows(t *testing.T) {
+	ctx, id := qos.WithClass(t.Context(), qos.ClassClient), shard.ID{Volume: storagetest.VolumeID}
+	store, peer, client := startWithoutShardFiles(t, id, 4, 0, 1)
+	ctx, location := storage.WithRootLineage(ctx, storage.Lineage{}), storage.Location{Peer: peer, Shard: id}
 
 	// Neither a read-only inspection nor an audit with a live row takes the records for stored blocks or discards them.
 	allocated, err := client.ListAllocatedRanges(ctx, location)
@@ -204,44 +213,17 @@ func TestAuditPunchesJournaledBlocksOfShardWithoutLiveRows(t *testing.T) {
 }
 
 func TestOnlySweepListsShardsWithoutFiles(t *testing.T) {
-	ctx, disk, id := qos.WithClass(t.Context(), qos.ClassClient), memfs.New(), shard.ID{Volume: storagetest.VolumeID}
-	options := shardstore.Options{
-		Directory:        storagetest.ShardDirectory,
-		JournalDirectory: "journal",
-		ReservedBytes:    8 << 20,
-		FileSystem:       disk,
-	}
-	crashed, err := shardstore.Open(options)
-	require.NoError(t, err)
-	ranges, buffer := shard.NewRanges(0, 1), make(shard.Buffer, shard.GetBufferSize(1))
-	buffer.SetDataTags(id.Volume, id.Role, ranges)
-	require.NoError(t, crashed.Write(ctx, id, ranges, buffer))
-	disk.Crash()
-	_ = crashed.Close()
-	options.Directory = "mountpoint"
-	store, err := shardstore.Open(options)
-	require.NoError(t, err)
-	t.Cleanup(func() { _ = store.Close() })
-
-	credentials := rpctest.NewCredentials(t)
-	node := rpctest.StartEndpoint(t, credentials, topology.Peer{ID: 1})
-	shardservice.Register(
-		node.Server,
-		node.Client,
-		node.Peer.ID,
-		store,
-		shardservice.NewLineageGuard(storage.Lineage{}, func(storage.Lineage) error { return nil }),
-	)
-	client := shardclient.New(rpctest.StartEndpoint(t, credentials, topology.Peer{ID: storagetest.GatewayID}).Client)
+	ctx, id := qos.WithClass(t.Context(), qos.ClassClient), shard.ID{Volume: storagetest.VolumeID}
+	_, peer, client := startWithoutShardFiles(t, id, 0)
 	sweepContext := storage.WithRootLineage(ctx, storage.Lineage{})
 
-	ids, err := client.ListShards(sweepContext, node.Peer, shardstore.AllTablets)
+	ids, err := client.ListShards(sweepContext, peer, shardstore.AllTablets)
 	require.NoError(t, err)
 	require.Equal(t, []shard.ID{id}, ids)
-	ids, err = client.ListShards(sweepContext, node.Peer, storagetest.VolumeID.GetTablet())
+	ids, err = client.ListShards(sweepContext, peer, storagetest.VolumeID.GetTablet())
 	require.NoError(t, err)
 	require.Empty(t, ids)
-	ids, err = client.ListShards(ctx, node.Peer, shardstore.AllTablets)
+	ids, err = client.ListShards(ctx, peer, shardstore.AllTablets)
 	require.NoError(t, err)
 	require.Empty(t, ids)
 }
