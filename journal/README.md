@@ -39,6 +39,7 @@ A file describes the code of its time. The manual in [docs/](../docs) describes 
 - [Read latency during a wave](wave-latency.md)
 - [The duration of the cohort run's split](split-duration.md)
 - [The uncapped split and its roofline](split-speed.md)
+- [Where the time of an uncapped build goes](disk-timeline.md)
 - [The fixed cost of a merge](merge-time.md)
 - [The first seconds of a repair and of a split](repair-start.md)
 - [One scheduler per node](scheduler.md)
@@ -106,6 +107,7 @@ A file describes the code of its time. The manual in [docs/](../docs) describes 
 - [Where the CPU of puts and gets goes](throughput.md)
 - [Why small puts are slower than in the first release](put-cost.md)
 - [A gateway that never recovered from a backlog](gateway-overload.md)
+- [A gateway of 4,000 nodes: collections, packets and the queue](collector-headroom.md)
 - [The memory of XML documents](xml-memory.md)
 - [Server-side copies, and the parts of a completed object](copies.md)
 - [Layout of versions, and a bucket's configuration](versions.md)

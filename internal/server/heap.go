@@ -14,9 +14,9 @@ const (
 	maxHeadroomBytes = 48 << 20
 	// collectionInterval is the time between collections that the headroom aims for.
 	collectionInterval = time.Second
-	// A collection takes 2 to 3 ms per MiB of objects with pointers, and delays the requests that it overlaps. Those
-	// objects grow with the connections, and so with the cluster. For each scanBytesPerInterval of them, the headroom
-	// and the interval grow by their initial values, up to maxScanFactor times. See journal/collector-headroom.md.
+	// A collection takes 2 to 3 ms of CPU time per MiB of objects with pointers, which grow with the connections. The
+	// largest headroom and the interval are multiplied by the number of scanBytesPerInterval in those objects, from 1
+	// to maxScanFactor. See journal/collector-headroom.md.
 	scanBytesPerInterval = 6 << 20
 	maxScanFactor        = 5
 )
