@@ -162,7 +162,8 @@ func (account *flowAccount) finishSentBurst(getDeparture func() (time.Time, bool
 	account.endBurst(cost)
 }
 
-// abandonBurst ends a burst whose call has ended. Its reservation stays until it expires, because the bytes may still cross.
+// abandonBurst ends a burst whose call has ended. Its reservation stays until it expires, because the bytes may still
+// cross.
 func (account *flowAccount) abandonBurst() {
 	if account.reserved != nil {
 		account.extendReservation(time.Now())

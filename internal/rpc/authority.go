@@ -13,9 +13,9 @@ import (
 	"time"
 )
 
-// Certificates do not expire, so that no wrong clock, of a node or of the issuer, cuts a node off. New ones are valid from
-// 1970 to 9999. Earlier ones are valid from a year before their issue until 30 years after it. A handshake therefore
-// checks validity not now, but verificationYears after the latest start of an authority's validity.
+// Certificates do not expire, so that no wrong clock, of a node or of the issuer, cuts a node off. New ones are valid
+// from 1970 to 9999. Earlier ones are valid from a year before their issue until 30 years after it. A handshake
+// therefore checks validity not now, but verificationYears after the latest start of an authority's validity.
 const verificationYears = 15
 
 // Authority issues the certificates of one cluster. Only their holders can connect to its nodes.

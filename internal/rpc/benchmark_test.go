@@ -31,7 +31,10 @@ func getCPUSeconds(b *testing.B) float64 {
 func BenchmarkCall(b *testing.B) {
 	for _, direction := range []string{"upload", "download"} {
 		for _, size := range []int{4 << 10, 1 << 20} {
-			b.Run(fmt.Sprintf("%s/KiB=%d", direction, size>>10), func(b *testing.B) { runCallBenchmark(b, direction == "upload", size) })
+			b.Run(
+				fmt.Sprintf("%s/KiB=%d", direction, size>>10),
+				func(b *testing.B) { runCallBenchmark(b, direction == "upload", size) },
+			)
 		}
 	}
 }
@@ -42,24 +45,34 @@ func runCallBenchmark(b *testing.B, isUpload bool, size int) {
 	source := make([]byte, size)
 	var destinations [callerCount][]byte
 	method := rpc.Method[int, int]("benchmark")
-	method.HandleStream(server.Server, func(_ context.Context, caller int, payload io.Reader, respond rpc.Responder[int]) error {
-		if !isUpload {
-			return respond(0, rpc.NewPayload(source))
-		}
-		if _, err := io.ReadFull(payload, destinations[caller]); err != nil {
-			return err
-		}
-		return respond(0, nil)
-	})
+	method.HandleStream(
+		server.Server,
+		func(_ context.Context, caller int, payload io.Reader, respond rpc.Responder[int]) error {
+			if !isUpload {
+				return respond(0, rpc.NewPayload(source))
+			}
+			if _, err := io.ReadFull(payload, destinations[caller]); err != nil {
+				return err
+			}
+			return respond(0, nil)
+		},
+	)
 	runCall := func(caller int) (err error) {
 		if isUpload {
 			_, err = method.CallStream(b.Context(), client.Client, server.Peer, caller, rpc.NewPayload(source), nil)
 			return err
 		}
-		_, err = method.CallStream(b.Context(), client.Client, server.Peer, caller, nil, func(_ int, payload io.Reader) error {
-			_, err := io.ReadFull(payload, destinations[caller])
-			return err
-		})
+		_, err = method.CallStream(
+			b.Context(),
+			client.Client,
+			server.Peer,
+			caller,
+			nil,
+			func(_ int, payload io.Reader) error {
+				_, err := io.ReadFull(payload, destinations[caller])
+				return err
+			},
+		)
 		return err
 	}
 	b.SetBytes(int64(size))
@@ -102,7 +115,10 @@ func countKernelEvents(b *testing.B) (segmentCount, wakeUpCount int64) {
 func BenchmarkExchange(b *testing.B) {
 	for _, capBytes := range []int64{1_250_000, 125_000_000, 0} {
 		for _, payloadBytes := range []int{1 << 20, 4 << 20} {
-			b.Run(fmt.Sprintf("cap=%d/MiB=%d", capBytes, payloadBytes>>20), func(b *testing.B) { runExchangeBenchmark(b, capBytes, payloadBytes) })
+			b.Run(
+				fmt.Sprintf("cap=%d/MiB=%d", capBytes, payloadBytes>>20),
+				func(b *testing.B) { runExchangeBenchmark(b, capBytes, payloadBytes) },
+			)
 		}
 	}
 }
@@ -115,15 +131,18 @@ func runExchangeBenchmark(b *testing.B, capBytes int64, payloadBytes int) {
 	for index := range nodes {
 		nodes[index] = rpctest.StartEndpoint(b, credentials, topology.Peer{ID: topology.NodeID(index + 1)})
 		nodes[index].Meter.SetLimit(qos.ClassConversion, capBytes)
-		method.HandleStream(nodes[index].Server, func(_ context.Context, isUpload bool, payload io.Reader, respond rpc.Responder[bool]) error {
-			if !isUpload {
-				return respond(true, rpc.NewPayload(source))
-			}
-			if _, err := io.Copy(io.Discard, payload); err != nil {
-				return err
-			}
-			return respond(true, nil)
-		})
+		method.HandleStream(
+			nodes[index].Server,
+			func(_ context.Context, isUpload bool, payload io.Reader, respond rpc.Responder[bool]) error {
+				if !isUpload {
+					return respond(true, rpc.NewPayload(source))
+				}
+				if _, err := io.Copy(io.Discard, payload); err != nil {
+					return err
+				}
+				return respond(true, nil)
+			},
+		)
 	}
 	ctx := qos.WithClass(b.Context(), qos.ClassConversion)
 	b.SetBytes(int64(payloadBytes))

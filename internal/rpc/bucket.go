@@ -8,7 +8,8 @@ import (
 )
 
 // An idle bucket saves up the tokens of bucketDepth, which makes up for a late timer, or else bucketDepthShare of a
-// burst, which makes up for a wait at the other end. That share is below 1, so two full bursts of a low cap are never adjacent.
+// burst, which makes up for a wait at the other end. That share is below 1, so two full bursts of a low cap are never
+// adjacent.
 const (
 	bucketDepth      = 20 * time.Millisecond
 	bucketDepthShare = 0.9

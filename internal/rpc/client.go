@@ -82,7 +82,9 @@ func setSocketOptions(network, address string, connection syscall.RawConn) error
 	var optionErr error
 	err := connection.Control(func(descriptor uintptr) {
 		optionErr = errors.Join(
-			unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(unacknowledgedTimeout.Milliseconds())),
+			unix.SetsockoptInt(
+				int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(unacknowledgedTimeout.Milliseconds()),
+			),
 			// Otherwise each connection from a fixed source address takes a port that no other destination can share.
 			unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1),
 		)
@@ -125,7 +127,8 @@ func (client *Client) dialPeer(ctx context.Context, key poolKey, onConnected fun
 	dialed := newConnection(socket, tls.Client(socket, tlsConfig))
 	dialed.dialStartedAt = startedAt
 	stopTimeout := context.AfterFunc(ctx, dialed.Close)
-	if err = dialed.readHello(client.credentials, key.peer.ID); !stopTimeout() {
+	err = dialed.readHello(client.credentials, key.peer.ID)
+	if !stopTimeout() {
 		err = fmt.Errorf("TLS handshake: %w", ctx.Err())
 	}
 	if err != nil {

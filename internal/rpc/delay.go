@@ -12,8 +12,9 @@ const (
 	delaySampleAge                   = 500 * time.Millisecond
 )
 
-// delaySampler holds the excess of recent round trips, from a credit to its burst, over the minimum of their connections.
-// TCP's smoothed round trip would include the 40 ms of delayed acknowledgements, which idle links have too.
+// delaySampler holds the excess of recent round trips, from a credit to its burst, over the minimum of their
+// connections. TCP's smoothed round trip would include the 40 ms of delayed acknowledgements, which idle links have
+// too.
 type delaySampler struct {
 	mutex sync.Mutex
 	// samples is a ring in which nextIndex is the oldest.

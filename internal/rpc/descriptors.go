@@ -17,7 +17,8 @@ const (
 	descriptorPollInterval = 20 * time.Millisecond
 )
 
-// SetDescriptorLimit bounds the idle connections for a process that may open descriptorLimit files. It must precede the first call.
+// SetDescriptorLimit bounds the idle connections for a process that may open descriptorLimit files. It must precede the
+// first call.
 func (client *Client) SetDescriptorLimit(descriptorLimit uint64) {
 	client.idle.idleLimit = int(min(maxIdleCount, descriptorLimit/idleDescriptorFraction))
 }

@@ -13,7 +13,8 @@ import (
 // established. See journal/wave-latency.md.
 const (
 	maxConcurrentDials = 2
-	// From busyDialCount running dials on, the process itself is the likely cause of slow ones, so each key has only one.
+	// From busyDialCount running dials on, the process itself is the likely cause of slow ones, so each key has only
+	// one.
 	busyDialCount = 512
 	// slowDialDelay is when a dial stops counting as concurrent, so that lost packets hold up no later dial.
 	// It doubles with each slow dial that is still running, up to maxSlowDoublings times.
@@ -78,7 +79,9 @@ func (pool *connectionPool) takeOrWait(key poolKey) (*connection, *connectionWai
 	return nil, waiter
 }
 
-func (pool *connectionPool) waitForConnection(ctx context.Context, key poolKey, waiter *connectionWaiter) (*connection, error) {
+func (pool *connectionPool) waitForConnection(
+	ctx context.Context, key poolKey, waiter *connectionWaiter,
+) (*connection, error) {
 	select {
 	case result := <-waiter.result:
 		return result.connection, result.err

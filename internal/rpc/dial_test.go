@@ -22,7 +22,9 @@ import (
 const testDialDuration = 2 * time.Millisecond
 
 // newCountingPool returns a pool whose dials are counted, and end with the result of waitForPeer.
-func newCountingPool(t *testing.T, waitForPeer func(ctx context.Context, dialNumber int64) error) (*connectionPool, *atomic.Int64) {
+func newCountingPool(
+	t *testing.T, waitForPeer func(ctx context.Context, dialNumber int64) error,
+) (*connectionPool, *atomic.Int64) {
 	client, dialCount := NewClient(newCredentials(t), &Meter{}), &atomic.Int64{}
 	t.Cleanup(client.Close)
 	client.idle.dial = func(ctx context.Context, _ poolKey, _ func()) (*connection, error) {
@@ -38,7 +40,9 @@ func newCountingPool(t *testing.T, waitForPeer func(ctx context.Context, dialNum
 func waitForHandshake(ctx context.Context, _ int64) error { return clock.Sleep(ctx, testDialDuration) }
 
 // runCalls starts callCount calls at once, and returns when the last one got its connection.
-func runCalls(t *testing.T, pool *connectionPool, callCount int, callDuration time.Duration) (longestWait time.Duration) {
+func runCalls(
+	t *testing.T, pool *connectionPool, callCount int, callDuration time.Duration,
+) (longestWait time.Duration) {
 	var calls sync.WaitGroup
 	startTime := time.Now()
 	for range callCount {
@@ -88,7 +92,9 @@ func TestLostDialsDoNotBlockLaterOnesAndAreAbandoned(t *testing.T) {
 func TestSlowDialsToManyPeersDoNotMultiply(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const peerCount, callsPerPeer, dialDuration = 4000, 3, 4 * time.Second
-		pool, dialCount := newCountingPool(t, func(ctx context.Context, _ int64) error { return clock.Sleep(ctx, dialDuration) })
+		pool, dialCount := newCountingPool(
+			t, func(ctx context.Context, _ int64) error { return clock.Sleep(ctx, dialDuration) },
+		)
 		var calls sync.WaitGroup
 		for index := range topology.NodeID(peerCount * callsPerPeer) {
 			calls.Go(func() {
@@ -108,7 +114,9 @@ func TestSlowDialsToManyPeersDoNotMultiply(t *testing.T) {
 func TestHandshakesThatOutlastTheirCallsAreKept(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const handshakeDuration = 10 * time.Second
-		pool, dialCount := newCountingPool(t, func(ctx context.Context, _ int64) error { return clock.Sleep(ctx, handshakeDuration) })
+		pool, dialCount := newCountingPool(
+			t, func(ctx context.Context, _ int64) error { return clock.Sleep(ctx, handshakeDuration) },
+		)
 		startTime := time.Now()
 		for isConnected := false; !isConnected; {
 			require.LessOrEqual(t, time.Since(startTime), handshakeDuration)
@@ -124,7 +132,9 @@ func TestHandshakesThatOutlastTheirCallsAreKept(t *testing.T) {
 
 func TestSlowHandshakeStartsNoFurtherDial(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		pool, dialCount := newCountingPool(t, func(ctx context.Context, _ int64) error { return clock.Sleep(ctx, slowHandshakeDelay/2) })
+		pool, dialCount := newCountingPool(
+			t, func(ctx context.Context, _ int64) error { return clock.Sleep(ctx, slowHandshakeDelay/2) },
+		)
 		dial := pool.dial
 		pool.dial = func(ctx context.Context, key poolKey, onConnected func()) (*connection, error) {
 			onConnected()

@@ -12,7 +12,9 @@ import (
 )
 
 func encodeFrame(header frameHeader, body []byte) []byte {
-	return append(binary.BigEndian.AppendUint32([]byte{byte(header.frameType), byte(header.flags)}, uint32(header.length)), body...)
+	return append(
+		binary.BigEndian.AppendUint32([]byte{byte(header.frameType), byte(header.flags)}, uint32(header.length)),
+		body...)
 }
 
 // interruptedReader times out before each byte.
@@ -30,11 +32,20 @@ func (reader *interruptedReader) Read(buffer []byte) (int, error) {
 
 // FuzzFrameReader checks that the frames encode to a prefix of the input, and that timeouts do not change them.
 func FuzzFrameReader(f *testing.F) {
-	f.Add(slices.Concat(encodeFrame(frameHeader{frameRequest, 0, 4}, []byte("\x02abc")), encodeFrame(frameHeader{frameData, flagLast, 1}, []byte{7})))
+	f.Add(
+		slices.Concat(
+			encodeFrame(frameHeader{frameRequest, 0, 4}, []byte("\x02abc")),
+			encodeFrame(frameHeader{frameData, flagLast, 1}, []byte{7}),
+		),
+	)
 	f.Add(encodeFrame(frameHeader{frameData, 0, maxBodyBytes + 1}, nil))
 	f.Add(encodeFrame(frameHeader{frameRequest, flagLast, 1}, []byte{255}))
 	f.Fuzz(func(t *testing.T, input []byte) {
-		reader, interrupted := frameReader{source: bytes.NewReader(input)}, frameReader{source: &interruptedReader{source: bytes.NewReader(input)}}
+		reader, interrupted := frameReader{
+			source: bytes.NewReader(input),
+		}, frameReader{
+			source: &interruptedReader{source: bytes.NewReader(input)},
+		}
 		for {
 			err, interruptedErr := reader.readHeader(), interrupted.readHeader()
 			for os.IsTimeout(interruptedErr) {
@@ -78,7 +89,8 @@ func TestRecordPositionFindsEveryRecordEnd(t *testing.T) {
 		var position recordPosition
 		var ends []int
 		for offset := 0; offset < len(stream); {
-			if offset += position.advanceWithinRecord(stream[offset:min(len(stream), offset+readBytes)]); position.offset == 0 {
+			offset += position.advanceWithinRecord(stream[offset:min(len(stream), offset+readBytes)])
+			if position.offset == 0 {
 				ends = append(ends, offset)
 			}
 		}

@@ -10,13 +10,14 @@ type (
 	totalFrameCountKey struct{}
 )
 
-// withFrameCount returns a context whose call adds the frames that it receives to frameCount, even after its cancellation.
+// withFrameCount returns a context whose call adds the frames that it receives to frameCount, even after its
+// cancellation.
 func withFrameCount(ctx context.Context, frameCount *atomic.Int64) context.Context {
 	return context.WithValue(ctx, frameCountKey{}, frameCount)
 }
 
-// WithTotalFrameCount returns a context all of whose calls add the frames that they receive to frameCount. Each burst of a
-// throttled payload, in either direction, brings the caller a frame.
+// WithTotalFrameCount returns a context all of whose calls add the frames that they receive to frameCount. Each burst
+// of a throttled payload, in either direction, brings the caller a frame.
 func WithTotalFrameCount(ctx context.Context, frameCount *atomic.Int64) context.Context {
 	return context.WithValue(ctx, totalFrameCountKey{}, frameCount)
 }

@@ -30,7 +30,9 @@ type incomingCall struct {
 }
 
 // runHandler answers the request whose frame has just been read. After an error the connection is unusable.
-func (call *incomingCall) runHandler(ctx context.Context, handler rawHandler, message []byte, lastFlags frameFlags) error {
+func (call *incomingCall) runHandler(
+	ctx context.Context, handler rawHandler, message []byte, lastFlags frameFlags,
+) error {
 	ctx, call.cancel = context.WithCancel(ctx)
 	defer call.cancel()
 	call.readErr, call.hasResponded = nil, false

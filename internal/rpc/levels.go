@@ -47,7 +47,8 @@ func (credentials *Credentials) GetLevels() release.Levels {
 // required level, and refuses new ones. If this binary is incompatible itself, it fails and changes nothing.
 func (credentials *Credentials) AdvanceLevels(levels release.Levels) error {
 	current := credentials.GetLevels()
-	if levels = levels.Merge(current); levels == current {
+	levels = levels.Merge(current)
+	if levels == current {
 		return nil
 	}
 	if err := release.GetInfo().CheckLevels(levels); err != nil {

@@ -28,7 +28,8 @@ type userSpaceConnection interface {
 
 type osNetwork struct{ net.Dialer }
 
-// NewOSNetwork returns the operating system's TCP, which dials from sourceIP. If that is nil, the kernel selects the address.
+// NewOSNetwork returns the operating system's TCP, which dials from sourceIP. If that is nil, the kernel selects the
+// address.
 func NewOSNetwork(sourceIP net.IP) Network {
 	network := &osNetwork{net.Dialer{Timeout: dialTimeout, Control: setSocketOptions}}
 	if sourceIP != nil {

@@ -59,7 +59,9 @@ func runSocketCall(number, descriptor uintptr, buffer []byte, flags uintptr) (in
 	defer socketOrder.Load()
 	for {
 		byteCount, _, errno := unix.RawSyscall6(
-			number, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(min(len(buffer), batchBytes)), flags, 0, 0)
+			number, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(buffer))),
+			uintptr(min(len(buffer), batchBytes)), flags, 0, 0,
+		)
 		if errno == 0 {
 			return int(byteCount), 0
 		} else if errno != unix.EINTR {
@@ -72,7 +74,9 @@ func runSocketCall(number, descriptor uintptr, buffer []byte, flags uintptr) (in
 func readTCPInfo(descriptor uintptr) (*unix.TCPInfo, error) {
 	info, length := &unix.TCPInfo{}, uint32(unix.SizeofTCPInfo)
 	_, _, errno := unix.RawSyscall6(
-		unix.SYS_GETSOCKOPT, descriptor, unix.IPPROTO_TCP, unix.TCP_INFO, uintptr(unsafe.Pointer(info)), uintptr(unsafe.Pointer(&length)), 0)
+		unix.SYS_GETSOCKOPT, descriptor, unix.IPPROTO_TCP, unix.TCP_INFO, uintptr(unsafe.Pointer(info)),
+		uintptr(unsafe.Pointer(&length)), 0,
+	)
 	if errno != 0 {
 		return nil, os.NewSyscallError("getsockopt", errno)
 	}
@@ -80,5 +84,8 @@ func readTCPInfo(descriptor uintptr) (*unix.TCPInfo, error) {
 }
 
 func writeTCPOption(descriptor, name uintptr, value int32) {
-	_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, descriptor, unix.IPPROTO_TCP, name, uintptr(unsafe.Pointer(&value)), unsafe.Sizeof(value), 0)
+	_, _, _ = unix.RawSyscall6(
+		unix.SYS_SETSOCKOPT, descriptor, unix.IPPROTO_TCP, name, uintptr(unsafe.Pointer(&value)), unsafe.Sizeof(value),
+		0,
+	)
 }

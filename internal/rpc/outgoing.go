@@ -39,12 +39,18 @@ type outgoingCall struct {
 }
 
 func (client *Client) exchangeMessages(
-	ctx context.Context, peer topology.Peer, method string, message []byte, payload io.Reader, receive func([]byte, io.Reader) error,
+	ctx context.Context, peer topology.Peer, method string, message []byte, payload io.Reader,
+	receive func([]byte, io.Reader) error,
 ) (err error) {
 	if length := 1 + len(method) + len(message); length > maxBodyBytes {
 		return errkind.Invalid.Errorf("request of %s with %d bytes exceeds the limit of %d", method, length, maxBodyBytes)
 	}
-	call := &outgoingCall{ctx: ctx, key: poolKey{peer, qos.GetClass(ctx)}, method: method, slowArrivalCount: &client.slowArrivalCount}
+	call := &outgoingCall{
+		ctx:              ctx,
+		key:              poolKey{peer, qos.GetClass(ctx)},
+		method:           method,
+		slowArrivalCount: &client.slowArrivalCount,
+	}
 	client.callCounts[call.key.class].Add(1)
 	defer client.callCounts[call.key.class].Add(-1)
 	startedAt := time.Now()
@@ -90,7 +96,9 @@ func (call *outgoingCall) startProgressChecks() (stop func()) {
 	})
 }
 
-func (call *outgoingCall) sendAndReceive(message []byte, payload io.Reader, receive func([]byte, io.Reader) error) error {
+func (call *outgoingCall) sendAndReceive(
+	message []byte, payload io.Reader, receive func([]byte, io.Reader) error,
+) error {
 	if err := call.sendRequest(message, payload); err != nil {
 		return call.wrapError(err)
 	}
@@ -194,7 +202,8 @@ func (call *outgoingCall) Read(buffer []byte) (byteCount int, err error) {
 		if byteCount > 0 {
 			call.recordArrival()
 		}
-		if call.readErr != nil && call.readErr != io.EOF { //nolint:errorlint // Only the unwrapped io.EOF marks a complete payload.
+		if call.readErr != nil &&
+			call.readErr != io.EOF { //nolint:errorlint // Only the unwrapped io.EOF marks a complete payload.
 			call.readErr = call.wrapError(call.readErr)
 		}
 	}

@@ -54,7 +54,8 @@ type connectionPool struct {
 func (pool *connectionPool) removeLocked(key poolKey, index int) *connection {
 	elements := pool.byKey[key]
 	idle := pool.byAge.Remove(elements[index]).(idleConnection)
-	if pool.byKey[key] = slices.Delete(elements, index, index+1); len(elements) == 1 {
+	pool.byKey[key] = slices.Delete(elements, index, index+1)
+	if len(elements) == 1 {
 		delete(pool.byKey, key)
 	}
 	return idle.connection

@@ -39,7 +39,10 @@ func TestPoolClosesOldestAndExpiredConnections(t *testing.T) {
 		}
 		require.Error(t, connections[0].socket.lifetime.Err())
 		require.NoError(t, connections[1].socket.lifetime.Err())
-		require.Same(t, connections[maxIdleCount], takeIdleConnection(t, idle, poolKey{peer: topology.Peer{ID: maxIdleCount % 100}}))
+		require.Same(
+			t, connections[maxIdleCount],
+			takeIdleConnection(t, idle, poolKey{peer: topology.Peer{ID: maxIdleCount % 100}}),
+		)
 		time.Sleep(idleTimeout)
 		synctest.Wait()
 		require.NoError(t, connections[maxIdleCount].socket.lifetime.Err())
@@ -78,7 +81,9 @@ func TestCancelledCallKeepsItsConnection(t *testing.T) {
 func TestSessionsAreResumedPerPeer(t *testing.T) {
 	runNetwork(t, 3, 0, func(t *testing.T, network *simulatedNetwork) {
 		for index, address := range []string{"1", "2", "1", "2"} {
-			dialed, err := network.nodes[0].client.dialPeer(t.Context(), poolKey{peer: topology.Peer{Address: address}}, func() {})
+			dialed, err := network.nodes[0].client.dialPeer(
+				t.Context(), poolKey{peer: topology.Peer{Address: address}}, func() {},
+			)
 			require.NoError(t, err)
 			dialed.Close()
 			require.Equal(t, index >= 2, dialed.tls.ConnectionState().DidResume)
@@ -108,7 +113,9 @@ func BenchmarkHandshake(b *testing.B) {
 				defer server.Close()
 				client.tlsConfig.CurvePreferences, client.tlsConfig.SessionTicketsDisabled = []tls.CurveID{curve}, mode == "full"
 				for b.Loop() {
-					dialed, err := client.dialPeer(b.Context(), poolKey{peer: topology.Peer{Address: listener.Addr().String()}}, func() {})
+					dialed, err := client.dialPeer(
+						b.Context(), poolKey{peer: topology.Peer{Address: listener.Addr().String()}}, func() {},
+					)
 					require.NoError(b, err)
 					dialed.Close()
 				}
@@ -156,7 +163,9 @@ func TestSpareConnectionsOutlastIdlePeriods(t *testing.T) {
 		}
 		startedAt := time.Now()
 		client.KeepSpareConnections(t.Context(), map[qos.Class][]topology.Peer{qos.ClassClient: peers}, countPerPeer)
-		require.GreaterOrEqual(t, time.Since(startedAt), (countPerPeer*serverCount-maxSpareDials)*time.Second/spareDialsPerSecond)
+		require.GreaterOrEqual(
+			t, time.Since(startedAt), (countPerPeer*serverCount-maxSpareDials)*time.Second/spareDialsPerSecond,
+		)
 		for range 2 {
 			callPeers(countPerPeer)
 			require.EqualValues(t, countPerPeer*serverCount, dialer.dialCount.Load())
@@ -206,7 +215,10 @@ func (network *simulatedNetwork) startControlCalls(sender *simulatedNode, receiv
 	network.tasks.Go(func() {
 		for clock.Sleep(network.ctx, time.Second/callsPerSecond) == nil {
 			payload := NewPayload(transferPayload[:bytesPerSecond/callsPerSecond])
-			_, _ = transferMethod.CallStream(qos.WithClass(network.ctx, qos.ClassControl), sender.client, topology.Peer{Address: receiver}, true, payload, nil)
+			_, _ = transferMethod.CallStream(
+				qos.WithClass(network.ctx, qos.ClassControl), sender.client, topology.Peer{Address: receiver}, true,
+				payload, nil,
+			)
 		}
 	})
 }

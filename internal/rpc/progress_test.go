@@ -45,11 +45,16 @@ func startCall(t *testing.T, requestBytes int, handler payloadHandler) *pendingC
 	credentials, listener := newCredentials(t), make(pipeListener)
 	call := &pendingCall{results: make(chan error, 1)}
 	server := NewServer(1, credentials, &Meter{})
-	Method[string, string]("test").HandleStream(server, func(ctx context.Context, _ string, payload io.Reader, respond Responder[string]) error {
-		err := handler(ctx, payload, respond)
-		call.results <- err
-		return err
-	})
+	Method[string, string](
+		"test",
+	).HandleStream(
+		server,
+		func(ctx context.Context, _ string, payload io.Reader, respond Responder[string]) error {
+			err := handler(ctx, payload, respond)
+			call.results <- err
+			return err
+		},
+	)
 	go func() { _ = server.Serve(listener) }()
 	clientSocket, serverSocket := net.Pipe()
 	listener <- serverSocket
@@ -105,7 +110,10 @@ func TestStalledResponsePayloadTimesOut(t *testing.T) {
 		require.NoError(t, err)
 		stallTime := time.Now()
 		require.ErrorIs(t, <-call.results, os.ErrDeadlineExceeded)
-		require.WithinRange(t, time.Now(), stallTime.Add(progressTimeout), stallTime.Add(progressTimeout+progressTimeout/writeCheckCount))
+		require.WithinRange(
+			t, time.Now(), stallTime.Add(progressTimeout),
+			stallTime.Add(progressTimeout+progressTimeout/writeCheckCount),
+		)
 	})
 }
 

@@ -59,7 +59,13 @@ func (recent *recentBytes) countLastSecond(now time.Time) int {
 	byteCount := float64(current.total - first.total)
 	if first.takenAt.Before(startTime) {
 		second := recent.samples[1]
-		byteCount -= float64(second.total-first.total) * float64(startTime.Sub(first.takenAt)) / float64(second.takenAt.Sub(first.takenAt))
+		byteCount -= float64(
+			second.total-first.total,
+		) * float64(
+			startTime.Sub(first.takenAt),
+		) / float64(
+			second.takenAt.Sub(first.takenAt),
+		)
 	}
 	return int(byteCount)
 }

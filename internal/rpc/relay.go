@@ -33,25 +33,36 @@ func (prefix RelayedPrefix) getRelayMethod() Method[relayRequest, relayResponse]
 	return Method[relayRequest, relayResponse](prefix + "Relay")
 }
 
-// HandleRelayedCalls makes server forward calls without payloads through client, once each and with the credentials of client.
+// HandleRelayedCalls makes server forward calls without payloads through client, once each and with the credentials of
+// client.
 func (prefix RelayedPrefix) HandleRelayedCalls(server *Server, client *Client) {
-	prefix.getRelayMethod().Handle(server, func(ctx context.Context, request relayRequest) (response relayResponse, err error) {
-		if !strings.HasPrefix(request.Method, string(prefix)) {
-			return response, errkind.Invalid.Errorf("method %q lacks the prefix %q of relayed calls", request.Method, prefix)
-		}
-		err = client.Health.RunWhileReachable(ctx, request.Peer, func(ctx context.Context) error {
-			return client.runTrackedCall(ctx, request.Peer, request.Method, func(ctx context.Context) error {
-				return client.exchangeMessages(ctx, request.Peer, request.Method, request.Message, nil, func(message []byte, _ io.Reader) error {
-					response.Message = append([]byte(nil), message...)
-					return nil
+	prefix.getRelayMethod().Handle(
+		server,
+		func(ctx context.Context, request relayRequest) (response relayResponse, err error) {
+			if !strings.HasPrefix(request.Method, string(prefix)) {
+				return response, errkind.Invalid.Errorf("method %q lacks the prefix %q of relayed calls", request.Method, prefix)
+			}
+			err = client.Health.RunWhileReachable(ctx, request.Peer, func(ctx context.Context) error {
+				return client.runTrackedCall(ctx, request.Peer, request.Method, func(ctx context.Context) error {
+					return client.exchangeMessages(
+						ctx,
+						request.Peer,
+						request.Method,
+						request.Message,
+						nil,
+						func(message []byte, _ io.Reader) error {
+							response.Message = append([]byte(nil), message...)
+							return nil
+						},
+					)
 				})
 			})
-		})
-		if errors.Is(err, ErrTransport) || errors.Is(err, health.ErrUnreachable) {
-			return relayResponse{TransportFailure: err.Error()}, nil
-		}
-		return response, err
-	})
+			if errors.Is(err, ErrTransport) || errors.Is(err, health.ErrUnreachable) {
+				return relayResponse{TransportFailure: err.Error()}, nil
+			}
+			return response, err
+		},
+	)
 }
 
 // RelayTable holds the relay of each peer that has one. It is safe for concurrent use.
@@ -70,7 +81,8 @@ func (table *RelayTable) SwapRelays(relays map[topology.NodeID]topology.Peer) ma
 
 type relayTableKey struct{}
 
-// WithRelayTable returns a context in which Method.Call uses the relay of a peer while that peer is unreachable or refusing.
+// WithRelayTable returns a context in which Method.Call uses the relay of a peer while that peer is unreachable or
+// refusing.
 func WithRelayTable(ctx context.Context, table *RelayTable) context.Context {
 	return context.WithValue(ctx, relayTableKey{}, table)
 }
@@ -95,12 +107,16 @@ func (client *Client) findRelay(ctx context.Context, peer topology.Peer) (topolo
 func (method Method[Request, Response]) callThroughRelay(
 	ctx context.Context, client *Client, prefix RelayedPrefix, relay, peer topology.Peer, request Request,
 ) (response Response, err error) {
-	relayed, err := prefix.getRelayMethod().CallStream(ctx, client, relay, relayRequest{peer, string(method), codec.Encode(request)}, nil, nil)
+	relayed, err := prefix.getRelayMethod().CallStream(
+		ctx, client, relay, relayRequest{peer, string(method), codec.Encode(request)}, nil, nil,
+	)
 	if err != nil {
 		return response, err
 	}
 	if relayed.TransportFailure != "" {
-		return response, errkind.Unavailable.Errorf("%w through the relay at %s: %s", ErrTransport, relay.Address, relayed.TransportFailure)
+		return response, errkind.Unavailable.Errorf(
+			"%w through the relay at %s: %s", ErrTransport, relay.Address, relayed.TransportFailure,
+		)
 	}
 	return codec.Decode[Response](relayed.Message)
 }

@@ -27,28 +27,46 @@ const testMethod = rpc.Method[string, string]("test")
 
 func startEndpoints(t testing.TB) (client, server *rpctest.Endpoint) {
 	credentials := rpctest.NewCredentials(t)
-	return rpctest.StartEndpoint(t, credentials, topology.Peer{ID: 1}), rpctest.StartEndpoint(t, credentials, topology.Peer{ID: 2})
+	return rpctest.StartEndpoint(
+			t,
+			credentials,
+			topology.Peer{ID: 1},
+		), rpctest.StartEndpoint(
+			t, credentials, topology.Peer{ID: 2},
+		)
 }
 
 // handleEcho responds with the request message and payload, and returns the number of calls so far.
 func handleEcho(server *rpctest.Endpoint) *atomic.Int64 {
 	var callCount atomic.Int64
-	testMethod.HandleStream(server.Server, func(_ context.Context, request string, payload io.Reader, respond rpc.Responder[string]) error {
-		callCount.Add(1)
-		received, err := io.ReadAll(payload)
-		if err != nil {
-			return err
-		}
-		return respond(request, rpc.NewPayload(received))
-	})
+	testMethod.HandleStream(
+		server.Server,
+		func(_ context.Context, request string, payload io.Reader, respond rpc.Responder[string]) error {
+			callCount.Add(1)
+			received, err := io.ReadAll(payload)
+			if err != nil {
+				return err
+			}
+			return respond(request, rpc.NewPayload(received))
+		},
+	)
 	return &callCount
 }
 
-func exchangePayloads(ctx context.Context, client, server *rpctest.Endpoint, payload io.Reader) (received []byte, err error) {
-	_, err = testMethod.CallStream(ctx, client.Client, server.Peer, "", payload, func(_ string, body io.Reader) (err error) {
-		received, err = io.ReadAll(body)
-		return err
-	})
+func exchangePayloads(
+	ctx context.Context, client, server *rpctest.Endpoint, payload io.Reader,
+) (received []byte, err error) {
+	_, err = testMethod.CallStream(
+		ctx,
+		client.Client,
+		server.Peer,
+		"",
+		payload,
+		func(_ string, body io.Reader) (err error) {
+			received, err = io.ReadAll(body)
+			return err
+		},
+	)
 	return received, err
 }
 
@@ -87,7 +105,9 @@ func TestUndeliveredCalls(t *testing.T) {
 		require.Equal(t, errkind.Unavailable, errkind.GetKind(err))
 		require.Zero(t, callCount.Load())
 	}
-	requireNotDelivered(testMethod.Call(t.Context(), client.Client, topology.Peer{ID: 3, Address: server.Peer.Address}, ""))
+	requireNotDelivered(
+		testMethod.Call(t.Context(), client.Client, topology.Peer{ID: 3, Address: server.Peer.Address}, ""),
+	)
 	requireNotDelivered(rpc.Method[string, string]("unknown").Call(t.Context(), client.Client, server.Peer, ""))
 	response, err := testMethod.Call(t.Context(), client.Client, topology.Peer{Address: server.Peer.Address}, "any node")
 	require.NoError(t, err)
@@ -96,12 +116,17 @@ func TestUndeliveredCalls(t *testing.T) {
 
 func TestErrorKindsCrossTheWire(t *testing.T) {
 	client, server := startEndpoints(t)
-	testMethod.HandleStream(server.Server, func(_ context.Context, kind string, _ io.Reader, _ rpc.Responder[string]) error {
-		return errkind.Kind(kind).Errorf("handler failed")
-	})
+	testMethod.HandleStream(
+		server.Server,
+		func(_ context.Context, kind string, _ io.Reader, _ rpc.Responder[string]) error {
+			return errkind.Kind(kind).Errorf("handler failed")
+		},
+	)
 	for _, kind := range []errkind.Kind{errkind.Corrupt, errkind.NoSpace, errkind.Unavailable, "custom", ""} {
 		// The handler leaves this payload unread.
-		_, err := testMethod.CallStream(t.Context(), client.Client, server.Peer, string(kind), rpc.NewPayload(make([]byte, 4<<20)), nil)
+		_, err := testMethod.CallStream(
+			t.Context(), client.Client, server.Peer, string(kind), rpc.NewPayload(make([]byte, 4<<20)), nil,
+		)
 		require.EqualError(t, err, "handler failed")
 		require.Equal(t, kind, errkind.GetKind(err))
 		require.NotErrorIs(t, err, rpc.ErrTransport)
@@ -113,9 +138,12 @@ func TestErrorKindsCrossTheWire(t *testing.T) {
 func TestAbortedResponsePayloadIsNotCleanEOF(t *testing.T) {
 	for _, size := range []int{0, 10, 1 << 20} {
 		client, server := startEndpoints(t)
-		testMethod.HandleStream(server.Server, func(_ context.Context, _ string, _ io.Reader, respond rpc.Responder[string]) error {
-			return errors.Join(respond("", rpc.NewPayload(make([]byte, size))), errkind.Corrupt)
-		})
+		testMethod.HandleStream(
+			server.Server,
+			func(_ context.Context, _ string, _ io.Reader, respond rpc.Responder[string]) error {
+				return errors.Join(respond("", rpc.NewPayload(make([]byte, size))), errkind.Corrupt)
+			},
+		)
 		_, err := exchangePayloads(t.Context(), client, server, nil)
 		require.ErrorIs(t, err, rpc.ErrTransport)
 		require.NotErrorIs(t, err, rpc.ErrNotDelivered)
@@ -125,11 +153,14 @@ func TestAbortedResponsePayloadIsNotCleanEOF(t *testing.T) {
 func TestAbortedRequestPayloadIsNotCleanEOF(t *testing.T) {
 	client, server := startEndpoints(t)
 	handlerResult := make(chan error, 1)
-	testMethod.HandleStream(server.Server, func(_ context.Context, _ string, payload io.Reader, _ rpc.Responder[string]) error {
-		_, err := io.ReadAll(payload)
-		handlerResult <- err
-		return err
-	})
+	testMethod.HandleStream(
+		server.Server,
+		func(_ context.Context, _ string, payload io.Reader, _ rpc.Responder[string]) error {
+			_, err := io.ReadAll(payload)
+			handlerResult <- err
+			return err
+		},
+	)
 	payload := io.MultiReader(rpc.NewPayload(make([]byte, 16<<20)), iotest.ErrReader(errors.New("source failed")))
 	_, err := exchangePayloads(t.Context(), client, server, payload)
 	require.ErrorContains(t, err, "source failed")
@@ -151,9 +182,12 @@ func TestPayloadIsNotReadAfterReturn(t *testing.T) {
 		t.Skip("slow")
 	}
 	client, server := startEndpoints(t)
-	testMethod.HandleStream(server.Server, func(_ context.Context, _ string, _ io.Reader, respond rpc.Responder[string]) error {
-		return respond("", nil)
-	})
+	testMethod.HandleStream(
+		server.Server,
+		func(_ context.Context, _ string, _ io.Reader, respond rpc.Responder[string]) error {
+			return respond("", nil)
+		},
+	)
 	var payloads [200]observedReader
 	reusedBuffer := make([]byte, 2<<20)
 	for index := range payloads {
@@ -187,7 +221,9 @@ func TestCancellationReachesHandler(t *testing.T) {
 
 func TestClassReachesHandler(t *testing.T) {
 	client, server := startEndpoints(t)
-	testMethod.Handle(server.Server, func(ctx context.Context, _ string) (string, error) { return qos.GetClass(ctx).String(), nil })
+	testMethod.Handle(
+		server.Server, func(ctx context.Context, _ string) (string, error) { return qos.GetClass(ctx).String(), nil },
+	)
 	for class := range qos.ClassCount {
 		response, err := testMethod.Call(qos.WithClass(t.Context(), class), client.Client, server.Peer, "")
 		require.NoError(t, err)
@@ -199,7 +235,9 @@ func TestSocketBytesAreCountedByClass(t *testing.T) {
 	const payloadSize = 4 << 20
 	client, server := startEndpoints(t)
 	handleEcho(server)
-	_, err := exchangePayloads(qos.WithClass(t.Context(), qos.ClassConversion), client, server, rpc.NewPayload(make([]byte, payloadSize)))
+	_, err := exchangePayloads(
+		qos.WithClass(t.Context(), qos.ClassConversion), client, server, rpc.NewPayload(make([]byte, payloadSize)),
+	)
 	require.NoError(t, err)
 	// A sender counts after its system call, so only the receivers' counts are final here.
 	for _, meter := range []*rpc.Meter{client.Meter, server.Meter} {
@@ -233,21 +271,31 @@ func TestEarlyAnswersKeepConnectionsConsistent(t *testing.T) {
 	expected := make([]byte, 200_000)
 	rand.Read(expected)
 	method := rpc.Method[int, int]("prefix")
-	method.HandleStream(server.Server, func(_ context.Context, length int, payload io.Reader, respond rpc.Responder[int]) error {
-		prefix := make([]byte, length)
-		if _, err := io.ReadFull(payload, prefix); err != nil {
-			return err
-		}
-		return respond(length, rpc.NewPayload(prefix))
-	})
+	method.HandleStream(
+		server.Server,
+		func(_ context.Context, length int, payload io.Reader, respond rpc.Responder[int]) error {
+			prefix := make([]byte, length)
+			if _, err := io.ReadFull(payload, prefix); err != nil {
+				return err
+			}
+			return respond(length, rpc.NewPayload(prefix))
+		},
+	)
 	for _, class := range []qos.Class{qos.ClassClient, qos.ClassRepair, qos.ClassConversion} {
 		for _, length := range []int{0, 1, 65536, len(expected) - 1, len(expected)} {
 			for _, payload := range []io.Reader{rpc.NewPayload(expected), bytes.NewReader(expected)} {
-				_, err := method.CallStream(qos.WithClass(t.Context(), class), client.Client, server.Peer, length, payload, func(_ int, body io.Reader) error {
-					received, err := io.ReadAll(body)
-					require.True(t, bytes.Equal(expected[:length], received))
-					return err
-				})
+				_, err := method.CallStream(
+					qos.WithClass(t.Context(), class),
+					client.Client,
+					server.Peer,
+					length,
+					payload,
+					func(_ int, body io.Reader) error {
+						received, err := io.ReadAll(body)
+						require.True(t, bytes.Equal(expected[:length], received))
+						return err
+					},
+				)
 				require.NoError(t, err)
 			}
 		}
@@ -275,7 +323,11 @@ func TestRelayForwardsOnlyItsMethodsAndKeepsTheirErrors(t *testing.T) {
 		directMethod  rpc.Method[int, int] = "direct.Double"
 	)
 	credentials := rpctest.NewCredentials(t)
-	relay, target := rpctest.StartEndpoint(t, credentials, topology.Peer{ID: 1}), rpctest.StartEndpoint(t, credentials, topology.Peer{ID: 2})
+	relay, target := rpctest.StartEndpoint(
+		t, credentials, topology.Peer{ID: 1},
+	), rpctest.StartEndpoint(
+		t, credentials, topology.Peer{ID: 2},
+	)
 	prefix.HandleRelayedCalls(relay.Server, relay.Client)
 	for _, method := range []rpc.Method[int, int]{relayedMethod, directMethod} {
 		method.Handle(target.Server, func(_ context.Context, value int) (int, error) {
@@ -285,14 +337,18 @@ func TestRelayForwardsOnlyItsMethodsAndKeepsTheirErrors(t *testing.T) {
 			return 2 * value, nil
 		})
 	}
-	caller := rpc.NewClientWithDialer(refusingDialer{rpc.NewOSNetwork(nil), target.Peer.Address}, credentials, &rpc.Meter{})
+	caller := rpc.NewClientWithDialer(
+		refusingDialer{rpc.NewOSNetwork(nil), target.Peer.Address}, credentials, &rpc.Meter{},
+	)
 	defer caller.Close()
 	table := &rpc.RelayTable{Prefix: prefix}
 	table.SwapRelays(map[topology.NodeID]topology.Peer{target.Peer.ID: relay.Peer})
 	ctx := rpc.WithRelayTable(t.Context(), table)
 	_, err := directMethod.Call(ctx, caller, target.Peer, 1)
 	require.ErrorIs(t, err, rpc.ErrTransport)
-	require.Eventually(t, func() bool { return caller.Health.GetState(target.Peer) > health.Slow }, time.Minute, time.Millisecond)
+	require.Eventually(
+		t, func() bool { return caller.Health.GetState(target.Peer) > health.Slow }, time.Minute, time.Millisecond,
+	)
 
 	doubled, err := relayedMethod.Call(ctx, caller, target.Peer, 21)
 	require.NoError(t, err)

@@ -191,7 +191,8 @@ func (server *Server) sendHello(connection *connection) error {
 
 func (server *Server) serveRequest(ctx context.Context, call *incomingCall) error {
 	connection := call.connection
-	// Only the client closes an idle connection, so it never sends a call on one that is being closed. TCP keepalive detects a lost client.
+	// Only the client closes an idle connection, so it never sends a call on one that is being closed. TCP keepalive
+	// detects a lost client.
 	connection.socket.readTimeout = 0
 	if err := connection.readHeader(); err != nil {
 		return err

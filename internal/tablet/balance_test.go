@@ -136,7 +136,10 @@ func TestRefusedConnectionsAreEvidenceOfAStoppedPeer(t *testing.T) {
 	c := startCluster(t, 2, 1, HostOptions{})
 	require.False(t, c.nodes[0].host.leaderChecker.isRefusingConnections(c.peers[1]))
 	c.crashNodes(c.nodes[1])
-	waitUntil(t, "node 2 refuses connections", func() bool { return c.nodes[0].host.leaderChecker.isRefusingConnections(c.peers[1]) })
+	waitUntil(
+		t, "node 2 refuses connections",
+		func() bool { return c.nodes[0].host.leaderChecker.isRefusingConnections(c.peers[1]) },
+	)
 }
 
 func TestHandoversSpreadBusyLeadersAndEnd(t *testing.T) {
@@ -194,7 +197,9 @@ func TestLeaderWithExtraWeightDisplacesOthersAndStays(t *testing.T) {
 		listLeaders:    func() []*Leader { return []*Leader{heavy, light} },
 		getExtraWeight: func(id ID) int { return map[ID]int{0: 5}[id] },
 	}
-	require.True(t, b.getLoad().shouldMoveLeader(&light.calls, hostLoad{LeaderCount: 5, HealthyDuration: recoveryDuration}))
+	require.True(
+		t, b.getLoad().shouldMoveLeader(&light.calls, hostLoad{LeaderCount: 5, HealthyDuration: recoveryDuration}),
+	)
 	for range 20 {
 		require.Equal(t, []*Leader{light}, b.selectCandidates(b.listLeaders()))
 	}
@@ -228,7 +233,9 @@ func TestHostThatCannotSendLargeRepliesIsNoSuccessor(t *testing.T) {
 	_, err := loadMethod.Call(t.Context(), host.options.Client, peer, paddedRequest)
 	require.NoError(t, err)
 	// On a loaded machine, a call can exceed loadCallTimeout.
-	require.Eventually(t, func() bool { return host.balancer.canSendLargePackets(t.Context(), peer) }, time.Minute, time.Millisecond)
+	require.Eventually(
+		t, func() bool { return host.balancer.canSendLargePackets(t.Context(), peer) }, time.Minute, time.Millisecond,
+	)
 
 	truncated := startTruncatingProxy(t, peer, 9000)
 	_, err = loadMethod.Call(t.Context(), host.options.Client, truncated, loadRequest{Format: wire.Format})

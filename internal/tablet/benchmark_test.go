@@ -143,7 +143,8 @@ func getLiveMemory() float64 {
 	return float64(statistics.HeapAlloc + statistics.StackInuse)
 }
 
-// BenchmarkManyTablets creates tablets of 7 on random hosts, lets them idle, and crashes 3 hosts. Run it with -benchtime 1x.
+// BenchmarkManyTablets creates tablets of 7 on random hosts, lets them idle, and crashes 3 hosts. Run it with
+// -benchtime 1x.
 func BenchmarkManyTablets(b *testing.B) {
 	c := startCluster(b, *hostCount, 7, HostOptions{FileSystem: vfs.Default})
 	initialMemory, start := getLiveMemory(), time.Now()
@@ -169,7 +170,9 @@ func BenchmarkManyTablets(b *testing.B) {
 	time.Sleep(settleDuration)
 	processorTime := getProcessorTime(b)
 	time.Sleep(idleDuration)
-	b.ReportMetric(100*(getProcessorTime(b)-processorTime).Seconds()/idleDuration.Seconds()/float64(*hostCount), "idle-%core/host")
+	b.ReportMetric(
+		100*(getProcessorTime(b)-processorTime).Seconds()/idleDuration.Seconds()/float64(*hostCount), "idle-%core/host",
+	)
 	b.ReportMetric((getLiveMemory()-initialMemory)/1024/float64(7*len(ids)), "KiB/replica")
 
 	var orphanedIDs []ID

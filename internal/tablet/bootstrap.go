@@ -34,12 +34,20 @@ func Bootstrap(ctx context.Context, client *rpc.Client, id ID, members []topolog
 	return BootstrapInEpoch(ctx, client, id, members, 0)
 }
 
-// BootstrapInEpoch is Bootstrap in a cluster that may have been restored. The members of any other restore epoch refuse it.
-func BootstrapInEpoch(ctx context.Context, client *rpc.Client, id ID, members []topology.Peer, restoreEpoch uint32) error {
+// BootstrapInEpoch is Bootstrap in a cluster that may have been restored. The members of any other restore epoch refuse
+// it.
+func BootstrapInEpoch(
+	ctx context.Context, client *rpc.Client, id ID, members []topology.Peer, restoreEpoch uint32,
+) error {
 	if err := checkMembers(members); err != nil {
 		return err
 	}
-	request := bootstrapRequest{Format: wire.Format, Tablet: id, Members: slices.Clone(members), RestoreEpoch: restoreEpoch}
+	request := bootstrapRequest{
+		Format:       wire.Format,
+		Tablet:       id,
+		Members:      slices.Clone(members),
+		RestoreEpoch: restoreEpoch,
+	}
 	results := make(chan error, len(members))
 	for _, member := range members {
 		go func() {
@@ -66,14 +74,17 @@ func BootstrapInEpoch(ctx context.Context, client *rpc.Client, id ID, members []
 	return nil
 }
 
-// combineBootstrapFailures returns errkind.Unavailable unless a member is in another restore epoch, which no retry changes.
+// combineBootstrapFailures returns errkind.Unavailable unless a member is in another restore epoch, which no retry
+// changes.
 func combineBootstrapFailures(id ID, memberCount int, failures []error) error {
 	for _, err := range failures {
 		if errors.Is(err, ErrOtherRestoreEpoch) {
 			return fmt.Errorf("create tablet %d: %w", id, err)
 		}
 	}
-	return errkind.Unavailable.Errorf("create tablet %d: %d of %d members failed: %w", id, len(failures), memberCount, errors.Join(failures...))
+	return errkind.Unavailable.Errorf(
+		"create tablet %d: %d of %d members failed: %w", id, len(failures), memberCount, errors.Join(failures...),
+	)
 }
 
 func checkMembers(members []topology.Peer) error {
@@ -83,7 +94,9 @@ func checkMembers(members []topology.Peer) error {
 	isListed := map[topology.NodeID]bool{}
 	for _, member := range members {
 		if member.ID == 0 || raft.IsLocalMsgTarget(uint64(member.ID)) || member.Address == "" || isListed[member.ID] {
-			return errkind.Invalid.Errorf("member %v at %q needs an address and a distinct, non-reserved ID", member.ID, member.Address)
+			return errkind.Invalid.Errorf(
+				"member %v at %q needs an address and a distinct, non-reserved ID", member.ID, member.Address,
+			)
 		}
 		isListed[member.ID] = true
 	}
@@ -91,7 +104,9 @@ func checkMembers(members []topology.Peer) error {
 }
 
 func (host *Host) receiveBootstrap(_ context.Context, request bootstrapRequest) (struct{}, error) {
-	if err := errors.Join(wire.CheckFormat(request.Format), checkMembers(request.Members), host.checkRestoreEpoch(request.RestoreEpoch)); err != nil {
+	if err := errors.Join(
+		wire.CheckFormat(request.Format), checkMembers(request.Members), host.checkRestoreEpoch(request.RestoreEpoch),
+	); err != nil {
 		return struct{}{}, err
 	}
 	d, err := host.getOrStartDriver(request.Tablet)

@@ -83,7 +83,8 @@ func TestRelayedCallIsAuditedWithItsFirstCaller(t *testing.T) {
 	t.Fatal("no leader has run the call")
 }
 
-// shiftClock moves a clock that has a time forward by offset, or gives one without a time that offset from the wall time.
+// shiftClock moves a clock that has a time forward by offset, or gives one without a time that offset from the wall
+// time.
 func shiftClock(shared *clock.Shared, offset time.Duration) {
 	reading := clock.ReadWallClock()
 	reading.WallTime = reading.WallTime.Add(offset)
@@ -209,7 +210,10 @@ func TestReleasesShareOneEntry(t *testing.T) {
 	_, leader := startCluster(t, 1, 1, HostOptions{}).waitForLeader()
 	ids := make([]RequestID, releaseCount)
 	for index := range ids {
-		ids[index] = RequestID{BaseIndex: leader.driver.status.Load().Applied, Random: [len(kv.RequestID{}.Random)]byte{byte(index)}}
+		ids[index] = RequestID{
+			BaseIndex: leader.driver.status.Load().Applied,
+			Random:    [len(kv.RequestID{}.Random)]byte{byte(index)},
+		}
 		_, err := incrementCount(t.Context(), leader, ids[index], "key")
 		require.NoError(t, err)
 	}

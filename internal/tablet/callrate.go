@@ -10,7 +10,8 @@ import (
 
 const (
 	callSampleTicks = 10
-	// callSampleWindow is the time constant of a rate in samples, and the age from which a leader may move because of it.
+	// callSampleWindow is the time constant of a rate in samples, and the age from which a leader may move because of
+	// it.
 	callSampleWindow = 60
 	// minBusyCallRate is the number of calls per second below which a leader's load counts as negligible.
 	minBusyCallRate = 200
@@ -23,7 +24,8 @@ type callMeter struct {
 	callCount atomic.Int64
 
 	mutex sync.Mutex
-	// perSecond is a plain mean until sampleCount reaches callSampleWindow, so that a new leader's host soon has its load.
+	// perSecond is a plain mean until sampleCount reaches callSampleWindow, so that a new leader's host soon has its
+	// load.
 	perSecond   float64
 	sampleCount int
 }
@@ -44,9 +46,9 @@ func (meter *callMeter) getRate() (perSecond float64, isSettled bool) {
 	return meter.perSecond, meter.sampleCount == callSampleWindow
 }
 
-// shouldMoveLeader reports whether a leader with the calls of meter moves from the host of load to that of other. A busy
-// leader moves only if that evens out the calls, and any other if it evens out the leader counts. The calls move with the
-// leader and are counted on its successor, so under constant rates the handovers end.
+// shouldMoveLeader reports whether a leader with the calls of meter moves from the host of load to that of other. A
+// busy leader moves only if that evens out the calls, and any other if it evens out the leader counts. The calls move
+// with the leader and are counted on its successor, so under constant rates the handovers end.
 func (load hostLoad) shouldMoveLeader(meter *callMeter, other hostLoad) bool {
 	rate, isSettled := meter.getRate()
 	if rate < minBusyCallRate {

@@ -20,8 +20,8 @@ import (
 
 const (
 	clockSampleInterval = 2 * time.Second
-	// followerSampleInterval applies to a host that has a time and leads no tablet. It uses that time only as a new leader,
-	// until the round that its election starts has ended.
+	// followerSampleInterval applies to a host that has a time and leads no tablet. It uses that time only as a new
+	// leader, until the round that its election starts has ended.
 	followerSampleInterval = 20 * time.Second
 	// clockRetryInterval applies while a transaction waits for a round, or the host leads a tablet and has no time.
 	clockRetryInterval = 50 * time.Millisecond
@@ -48,7 +48,8 @@ func HandleClockRequests(server *rpc.Server) {
 func (leader *Leader) GetClock() *clock.Shared { return leader.driver.host.clock }
 
 // GetTime returns the cluster time, which is the same throughout one run of the transaction's function. If that time
-// is unconfirmed, or zero because the host has none yet, Update discards the run and repeats it after a quorum has confirmed the time.
+// is unconfirmed, or zero because the host has none yet, Update discards the run and repeats it after a quorum has
+// confirmed the time.
 func (transaction *Transaction) GetTime() time.Time {
 	if !transaction.isTimeRead {
 		transaction.isTimeRead = true
@@ -59,14 +60,20 @@ func (transaction *Transaction) GetTime() time.Time {
 
 // GetConfirmedTime returns the time of a transaction. Unlike that of GetClock, it is not behind after a suspension.
 func (leader *Leader) GetConfirmedTime(ctx context.Context) (time.Time, error) {
-	return Update(ctx, leader, RequestID{}, "", func(transaction *Transaction) (time.Time, error) { return transaction.GetTime(), nil })
+	return Update(
+		ctx, leader, RequestID{}, "",
+		func(transaction *Transaction) (time.Time, error) { return transaction.GetTime(), nil },
+	)
 }
 
 func (sampler *clockSampler) runClockSampler() {
 	hasWarned := false
 	var requests []timeRequest
 	for sampler.ctx.Err() == nil {
-		requests = slices.DeleteFunc(append(requests, sampler.takeRequests()...), func(request timeRequest) bool { return request.ctx.Err() != nil })
+		requests = slices.DeleteFunc(
+			append(requests, sampler.takeRequests()...),
+			func(request timeRequest) bool { return request.ctx.Err() != nil },
+		)
 		isApplied, isDisputed := sampler.sampleClocks(sampler.selectClockMembership(requests))
 		if isApplied {
 			for _, request := range requests {
@@ -116,7 +123,9 @@ func (sampler *clockSampler) selectClockMembership(requests []timeRequest) repli
 
 // listClockPeers returns the other nodes whose clocks are read. It fails if a small tablet has to wait for them.
 func (sampler *clockSampler) listClockPeers(membership replica.Membership) ([]topology.Peer, error) {
-	peers := slices.DeleteFunc(slices.Clone(membership.Peers), func(peer topology.Peer) bool { return peer.ID == sampler.options.Self.ID })
+	peers := slices.DeleteFunc(
+		slices.Clone(membership.Peers), func(peer topology.Peer) bool { return peer.ID == sampler.options.Self.ID },
+	)
 	if len(peers)+1 >= minClockCount || sampler.options.ListClockWitnesses == nil {
 		return peers, nil
 	}
@@ -124,7 +133,8 @@ func (sampler *clockSampler) listClockPeers(membership replica.Membership) ([]to
 	defer cancel()
 	witnesses, err := sampler.options.ListClockWitnesses(ctx)
 	for _, witness := range witnesses {
-		isListed := witness.ID == sampler.options.Self.ID || slices.ContainsFunc(peers, func(peer topology.Peer) bool { return peer.ID == witness.ID })
+		isListed := witness.ID == sampler.options.Self.ID ||
+			slices.ContainsFunc(peers, func(peer topology.Peer) bool { return peer.ID == witness.ID })
 		if !isListed && len(peers)+1 < minClockCount {
 			peers = append(peers, witness)
 		}
@@ -202,7 +212,8 @@ func (sampler *clockSampler) startClockReads(
 	}
 }
 
-// readClock makes no call once roundCtx has ended. It does not cancel a call that outlasts the round, which would close its connection.
+// readClock makes no call once roundCtx has ended. It does not cancel a call that outlasts the round, which would close
+// its connection.
 func (sampler *clockSampler) readClock(roundCtx context.Context, peer topology.Peer) (clock.Reading, error) {
 	release, err := sampler.callLocks.acquireLock(roundCtx, peer.Address)
 	if err != nil {
@@ -212,6 +223,13 @@ func (sampler *clockSampler) readClock(roundCtx context.Context, peer topology.P
 	ctx, cancel := context.WithTimeout(qos.WithClass(sampler.ctx, qos.ClassControl), clockCallTimeout)
 	defer cancel()
 	sentAt := time.Now()
-	reply, err := clockMethod.Call(ctx, sampler.options.Client, sampler.transport.ResolvePeer(peer), clockRequest{Format: wire.Format})
-	return clock.Reading{WallTime: time.UnixMicro(reply.UnixMicroseconds), SentAt: sentAt, ReceivedAt: time.Now(), Machine: reply.Machine}, err
+	reply, err := clockMethod.Call(
+		ctx, sampler.options.Client, sampler.transport.ResolvePeer(peer), clockRequest{Format: wire.Format},
+	)
+	return clock.Reading{
+		WallTime:   time.UnixMicro(reply.UnixMicroseconds),
+		SentAt:     sentAt,
+		ReceivedAt: time.Now(),
+		Machine:    reply.Machine,
+	}, err
 }

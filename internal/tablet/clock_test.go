@@ -21,7 +21,9 @@ import (
 const readTimeMethod Method[struct{}, time.Time] = "test.ReadTime"
 
 func readTime(ctx context.Context, leader *Leader, id RequestID, _ struct{}) (time.Time, error) {
-	return Update(ctx, leader, id, "", func(transaction *Transaction) (time.Time, error) { return transaction.GetTime(), nil })
+	return Update(
+		ctx, leader, id, "", func(transaction *Transaction) (time.Time, error) { return transaction.GetTime(), nil },
+	)
 }
 
 func newRemoteClock(wallTime time.Time) wire.WallClock {
@@ -29,7 +31,9 @@ func newRemoteClock(wallTime time.Time) wire.WallClock {
 }
 
 // startMemberWithWitnesses starts the only member of tablet 1, and a witness on each of two other machines.
-func startMemberWithWitnesses(t *testing.T, readWitnessTime func(index int32) (time.Time, error)) (*Host, *routing.Router) {
+func startMemberWithWitnesses(
+	t *testing.T, readWitnessTime func(index int32) (time.Time, error),
+) (*Host, *routing.Router) {
 	credentials := rpctest.NewCredentials(t)
 	var witnesses []topology.Peer
 	for index := range int32(2) {
@@ -98,7 +102,10 @@ func TestResumedLeaderCommitsNoEarlyTime(t *testing.T) {
 		return getTrueTime(), nil
 	})
 	callFromOtherMachine := func() (time.Time, error) {
-		return readTime(context.WithValue(t.Context(), callerClockKey{}, newRemoteClock(getTrueTime())), host.GetLeader(1), RequestID{}, struct{}{})
+		return readTime(
+			context.WithValue(t.Context(), callerClockKey{}, newRemoteClock(getTrueTime())), host.GetLeader(1),
+			RequestID{}, struct{}{},
+		)
 	}
 	for name, call := range map[string]func() (time.Time, error){
 		"a caller on another machine":  callFromOtherMachine,
@@ -278,7 +285,10 @@ func TestCallerThatContradictsTheLeadersTimeCausesARound(t *testing.T) {
 		0: true, clock.MaxLag: true, -clock.MaxSkew: true, 200 * time.Millisecond: false, 4 * time.Second: false, -time.Hour: false,
 	} {
 		ctx := context.WithValue(t.Context(), callerClockKey{}, newRemoteClock(now.Add(offset)))
-		require.Equal(t, isConfirmed, host.sampler.isConfirmedByCaller(ctx, now.Truncate(time.Microsecond)), "caller offset %v", offset)
+		require.Equal(
+			t, isConfirmed, host.sampler.isConfirmedByCaller(ctx, now.Truncate(time.Microsecond)), "caller offset %v",
+			offset,
+		)
 	}
 
 	readingCount.Store(0)

@@ -88,9 +88,12 @@ func registerTestMethods(host *Host) {
 			return bytes.Equal(value, newFill(request.ByteCount)), err
 		})
 	})
-	changeMembersMethod.Handle(host, func(ctx context.Context, leader *Leader, _ RequestID, desired []topology.Peer) (bool, error) {
-		return true, leader.ChangeMembers(ctx, desired)
-	})
+	changeMembersMethod.Handle(
+		host,
+		func(ctx context.Context, leader *Leader, _ RequestID, desired []topology.Peer) (bool, error) {
+			return true, leader.ChangeMembers(ctx, desired)
+		},
+	)
 }
 
 // requireTrue calls method through the router, which follows the leader if it moves.
@@ -133,12 +136,20 @@ func startCluster(t testing.TB, nodeCount, memberCount int, options HostOptions)
 	c.client = rpc.NewClient(c.credentials, &rpc.Meter{})
 	t.Cleanup(c.client.Close)
 	for i := range nodeCount {
-		node := &testNode{peer: topology.Peer{ID: topology.NodeID(i + 1), Address: newLoopbackAddress()}, disk: vfs.NewCrashableMem()}
+		node := &testNode{
+			peer: topology.Peer{ID: topology.NodeID(i + 1), Address: newLoopbackAddress()},
+			disk: vfs.NewCrashableMem(),
+		}
 		c.startNode(node)
 		c.nodes, c.peers = append(c.nodes, node), append(c.peers, node.peer)
 	}
 	c.router = routing.NewRouter(c.client, c.listCandidates)
-	require.NoError(t, BootstrapInEpoch(t.Context(), c.client, testTablet, c.peers[:memberCount], (&Host{options: options}).getRestoreEpoch()))
+	require.NoError(
+		t,
+		BootstrapInEpoch(
+			t.Context(), c.client, testTablet, c.peers[:memberCount], (&Host{options: options}).getRestoreEpoch(),
+		),
+	)
 	return c
 }
 
@@ -152,12 +163,15 @@ func (c *testCluster) startHost(node *testNode) {
 	options := c.options
 	options.Self, options.Server, options.Client = node.peer, node.endpoint.Server, node.endpoint.Client
 	options.Directory = "metadata"
-	options.FileSystem = errorfs.Wrap(vfstest.CloneSafeFS{MemFS: node.disk}, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if onOperation := node.onOperation.Load(); onOperation != nil {
-			return (*onOperation)(operation)
-		}
-		return nil
-	}))
+	options.FileSystem = errorfs.Wrap(
+		vfstest.CloneSafeFS{MemFS: node.disk},
+		errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if onOperation := node.onOperation.Load(); onOperation != nil {
+				return (*onOperation)(operation)
+			}
+			return nil
+		}),
+	)
 	if c.options.FileSystem != nil {
 		options.FileSystem, options.Directory = c.options.FileSystem, c.t.TempDir()
 	}
@@ -266,7 +280,9 @@ func (c *testCluster) listCandidates(ID) []topology.Peer { return c.peers }
 // newInformedRouter returns a router that knows the leader and the members, and has neither a time nor a round trip.
 func (c *testCluster) newInformedRouter() *routing.Router {
 	router, errFound := routing.NewRouter(c.client, c.listCandidates), errors.New("the leader has been found")
-	_, err := getCountMethod.Call(routing.WithAttemptCheck(c.t.Context(), func() error { return errFound }), router, testTablet, "")
+	_, err := getCountMethod.Call(
+		routing.WithAttemptCheck(c.t.Context(), func() error { return errFound }), router, testTablet, "",
+	)
 	assert.ErrorIs(c.t, err, errFound)
 	return router
 }

@@ -29,7 +29,10 @@ func (db *hostDatabase) syncDatabase() error {
 	if err != nil || !db.fileSystem.TakeDetachedLog() {
 		return err
 	}
-	slog.Warn("the metadata write-ahead log has been removed, renamed or truncated, so the database is flushed", "directory", db.directory)
+	slog.Warn(
+		"the metadata write-ahead log has been removed, renamed or truncated, so the database is flushed", "directory",
+		db.directory,
+	)
 	return db.flushDatabase()
 }
 
@@ -86,7 +89,8 @@ func (db *hostDatabase) compactTables() error {
 
 // compactInSteps compacts consecutive key ranges, because Pebble frees the input of a compaction only at its end.
 // Pebble extends each range to the tables that overlap it, and the size of the output depends on compression and
-// open snapshots. A range is therefore a quarter of availableBytes, and the file system aborts an output that is too large.
+// open snapshots. A range is therefore a quarter of availableBytes, and the file system aborts an output that is too
+// large.
 func (db *hostDatabase) compactInSteps(start, end []byte, availableBytes uint64) error {
 	levels, err := db.SSTables(pebble.WithKeyRangeFilter(start, end))
 	if err != nil {

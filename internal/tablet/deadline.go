@@ -8,9 +8,9 @@ import (
 	"restripe/internal/tablet/wire"
 )
 
-// An attempt of a call can stay in a socket buffer, a relay or a paused process for any time after its caller has given up.
-// So it carries a deadline in cluster time, after which the leader does not append it to the log. An appended entry may
-// still commit at any time, but it precedes every later write.
+// An attempt of a call can stay in a socket buffer, a relay or a paused process for any time after its caller has given
+// up. So it carries a deadline in cluster time, after which the leader does not append it to the log. An appended entry
+// may still commit at any time, but it precedes every later write.
 
 // errLate means that an attempt has passed its deadline, and had no effect.
 const errLate errkind.Kind = "attempt deadline exceeded"
@@ -32,7 +32,8 @@ func getDeadline(ctx context.Context, id RequestID) (deadline wire.Deadline) {
 	return deadline
 }
 
-// checkDeadline may use a time that is behind: each earlier entry with a deadline has confirmed the time as of its own start.
+// checkDeadline may use a time that is behind: each earlier entry with a deadline has confirmed the time as of its own
+// start.
 func (leader *Leader) checkDeadline(deadline wire.Deadline) error {
 	if deadline == 0 {
 		return nil

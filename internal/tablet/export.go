@@ -27,10 +27,17 @@ type Record struct {
 // ExportRecords writes one linearizable snapshot of a tablet to output, in key order. It fails with
 // errkind.Unavailable unless leader leads the tablet.
 func ExportRecords(ctx context.Context, client *rpc.Client, leader topology.Peer, id ID, output io.Writer) error {
-	_, err := exportMethod.CallStream(ctx, client, leader, exportRequest{wire.Format, id}, nil, func(_ struct{}, payload io.Reader) error {
-		_, err := io.Copy(output, payload)
-		return err
-	})
+	_, err := exportMethod.CallStream(
+		ctx,
+		client,
+		leader,
+		exportRequest{wire.Format, id},
+		nil,
+		func(_ struct{}, payload io.Reader) error {
+			_, err := io.Copy(output, payload)
+			return err
+		},
+	)
 	return err
 }
 
@@ -39,7 +46,9 @@ func ReadExport(input io.Reader, visit func(Record) error) error {
 	return readRecords(input, func(key, value []byte) error { return visit(Record{Key: key, Value: value}) })
 }
 
-func (host *Host) receiveExport(ctx context.Context, request exportRequest, _ io.Reader, respond rpc.Responder[struct{}]) error {
+func (host *Host) receiveExport(
+	ctx context.Context, request exportRequest, _ io.Reader, respond rpc.Responder[struct{}],
+) error {
 	if err := wire.CheckFormat(request.Format); err != nil {
 		return err
 	}

@@ -25,11 +25,17 @@ import (
 )
 
 func needsDescriptor(operation errorfs.Op) bool {
-	return slices.Contains([]errorfs.OpKind{errorfs.OpCreate, errorfs.OpOpen, errorfs.OpOpenDir, errorfs.OpReuseForWrite, errorfs.OpList}, operation.Kind)
+	return slices.Contains(
+		[]errorfs.OpKind{errorfs.OpCreate, errorfs.OpOpen, errorfs.OpOpenDir, errorfs.OpReuseForWrite, errorfs.OpList},
+		operation.Kind,
+	)
 }
 
 func needsSpace(operation errorfs.Op) bool {
-	return slices.Contains([]errorfs.OpKind{errorfs.OpCreate, errorfs.OpRename, errorfs.OpFileWrite, errorfs.OpFilePreallocate}, operation.Kind)
+	return slices.Contains(
+		[]errorfs.OpKind{errorfs.OpCreate, errorfs.OpRename, errorfs.OpFileWrite, errorfs.OpFilePreallocate},
+		operation.Kind,
+	)
 }
 
 func (c *testCluster) requireCountAfterCrash(expected int64) {
@@ -160,7 +166,9 @@ func TestFailedCompactionLeavesTheReserveAlone(t *testing.T) {
 	reserve := &spaceReserve{fileSystem: full, directory: "metadata"}
 	fileSystem := pebblefs.NewRetryingFS(t.Context(), full.injectErrors(), nil, reserve.releaseFile)
 	fileSystem.StartServing()
-	database, err := pebble.Open("metadata", &pebble.Options{FS: fileSystem, DisableAutomaticCompactions: true, Logger: pebbleLogger{}})
+	database, err := pebble.Open(
+		"metadata", &pebble.Options{FS: fileSystem, DisableAutomaticCompactions: true, Logger: pebbleLogger{}},
+	)
 	require.NoError(t, err)
 	defer database.Close()
 	reserve.allocateFiles()
@@ -183,7 +191,10 @@ func (c *testCluster) readStoredCount(options HostOptions, fileSystem vfs.FS) (i
 	// Close takes seconds after a failure.
 	defer func() { go host.Close() }()
 	require.Equal(t, []ID{testTablet}, host.ListTablets())
-	waitUntil(t, "the replica leads or fails", func() bool { return host.GetLeader(testTablet) != nil || host.ctx.Err() != nil })
+	waitUntil(
+		t, "the replica leads or fails",
+		func() bool { return host.GetLeader(testTablet) != nil || host.ctx.Err() != nil },
+	)
 	if leader := host.GetLeader(testTablet); leader != nil {
 		return getCount(t.Context(), leader, RequestID{}, "key")
 	}
@@ -218,7 +229,10 @@ func TestErrorAtStartupLosesNothing(t *testing.T) {
 				require.NoError(t, err)
 				break
 			}
-			count, err = c.readStoredCount(options, vfstest.CrashClone(disk, vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: mathrand.New(mathrand.NewPCG(1, 1))}))
+			count, err = c.readStoredCount(
+				options,
+				vfstest.CrashClone(disk, vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: mathrand.New(mathrand.NewPCG(1, 1))}),
+			)
 			require.NoError(t, err, "after %v in operation %d", errno, failedNumber)
 			require.EqualValues(t, 6, count, "after %v in operation %d", errno, failedNumber)
 		}
@@ -244,7 +258,10 @@ func TestIdleDatabaseShrinksAfterDeletes(t *testing.T) {
 	sumFileSizes := func(suffix string) (total, largest int64) {
 		names, _ := node.disk.List("metadata")
 		for _, name := range names {
-			if information, err := node.disk.Stat(node.disk.PathJoin("metadata", name)); err == nil && strings.HasSuffix(name, suffix) {
+			if information, err := node.disk.Stat(
+				node.disk.PathJoin("metadata", name),
+			); err == nil &&
+				strings.HasSuffix(name, suffix) {
 				total, largest = total+information.Size(), max(largest, information.Size())
 			}
 		}

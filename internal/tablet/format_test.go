@@ -31,7 +31,9 @@ func TestUnknownWireFormatIsRefused(t *testing.T) {
 	c := startCluster(t, 1, 1, HostOptions{})
 	_, callErr := wire.CallMethod.Call(t.Context(), c.client, c.peers[0], wire.CallRequest{Format: 5})
 	_, snapshotErr := snapshotMethod.Call(t.Context(), c.client, c.peers[0], snapshotRequest{Format: 5})
-	_, bootstrapErr := bootstrapMethod.Call(t.Context(), c.client, c.peers[0], bootstrapRequest{Format: 5, Members: c.peers})
+	_, bootstrapErr := bootstrapMethod.Call(
+		t.Context(), c.client, c.peers[0], bootstrapRequest{Format: 5, Members: c.peers},
+	)
 	for _, err := range []error{callErr, snapshotErr, bootstrapErr} {
 		require.ErrorContains(t, err, "wire format 5 is unknown")
 	}

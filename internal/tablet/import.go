@@ -57,7 +57,9 @@ type ImportBatch struct {
 // RunTransaction adds the writes of function to the batch. Its Get sees those of earlier transactions, its Scan
 // does not, and it must not call DeleteRange.
 func (batch *ImportBatch) RunTransaction(function func(*Transaction) error) error {
-	transaction := &Transaction{reader: &stateReader{source: batch.store.pebbleSource, view: kv.View{Source: batch.store, Prefix: batch.prefix}}}
+	transaction := &Transaction{
+		reader: &stateReader{source: batch.store.pebbleSource, view: kv.View{Source: batch.store, Prefix: batch.prefix}},
+	}
 	// There is no leader, and so no cluster time.
 	transaction.time, transaction.isTimeRead = clock.ReadWallClock().WallTime, true
 	if err := function(transaction); err != nil {
@@ -99,7 +101,10 @@ func (database *OfflineDatabase) ingestBatch(ctx context.Context, id ID, batch *
 	prefix, _, err := replica.ReadDataPrefix(&pebbleSource{reader: database}, getTabletPrefix(id))
 	for len(keys) > 0 && err == nil {
 		rangePrefix := keys[0][:len(prefix)+2]
-		keyCount, _ := slices.BinarySearchFunc(keys, rangePrefix, func(key, target string) int { return cmp.Or(cmp.Compare(key[:len(target)], target), -1) })
+		keyCount, _ := slices.BinarySearchFunc(
+			keys, rangePrefix,
+			func(key, target string) int { return cmp.Or(cmp.Compare(key[:len(target)], target), -1) },
+		)
 		err, keys = database.ingestKeys(ctx, prefix, batch.store.writes, keys[:keyCount]), keys[keyCount:]
 	}
 	if err != nil {
@@ -113,14 +118,17 @@ func (database *OfflineDatabase) ingestBatch(ctx context.Context, id ID, batch *
 }
 
 // ingestKeys replaces the start of each key with prefix, because the generations of replicas can differ.
-func (database *OfflineDatabase) ingestKeys(ctx context.Context, prefix kv.Prefix, values map[string][]byte, keys []string) error {
+func (database *OfflineDatabase) ingestKeys(
+	ctx context.Context, prefix kv.Prefix, values map[string][]byte, keys []string,
+) error {
 	table, err := createTableFile(vfs.Default, database.directory)
 	if err != nil {
 		return err
 	}
 	encoded := slices.Clone(prefix)
 	for _, key := range keys {
-		if encoded = append(encoded[:len(prefix)], key[len(prefix):]...); values[key] == nil {
+		encoded = append(encoded[:len(prefix)], key[len(prefix):]...)
+		if values[key] == nil {
 			err = table.Delete(encoded)
 		} else {
 			err = table.Set(encoded, values[key])

@@ -35,8 +35,8 @@ type leaderChecker struct {
 	replyChecks sync.Map
 }
 
-// checkPeer follows a broken stream, or another member's pre-vote. If peer refuses connections, its process has ended, and the tablets
-// that it led need not wait for their election timeouts.
+// checkPeer follows a broken stream, or another member's pre-vote. If peer refuses connections, its process has ended,
+// and the tablets that it led need not wait for their election timeouts.
 func (checker *leaderChecker) checkPeer(peer topology.Peer) {
 	if peer.ID == 0 || peer.ID == checker.options.Self.ID || len(checker.listFollowersOf(peer.ID)) == 0 {
 		return
@@ -73,7 +73,11 @@ func (checker *leaderChecker) isRefusingConnections(peer topology.Peer) bool {
 	ctx, cancel := context.WithTimeout(checker.tasks.ctx, peerCheckTimeout)
 	defer cancel()
 	for attempt := range peerCheckCount {
-		if _, err := loadMethod.Call(ctx, checker.options.Client, peer, loadRequest{Format: wire.Format}); errors.Is(err, syscall.ECONNREFUSED) {
+		if _, err := loadMethod.Call(
+			ctx, checker.options.Client, peer, loadRequest{Format: wire.Format},
+		); errors.Is(
+			err, syscall.ECONNREFUSED,
+		) {
 			return true
 		}
 		if clock.Sleep(ctx, firstPeerCheckDelay<<attempt) != nil {

@@ -10,8 +10,8 @@ const (
 	minSlowDelay = 15 * time.Millisecond
 	// A faulty host hands over to one whose delay is slowDelayFactor times lower.
 	slowDelayFactor = 8
-	// recoveryDuration is the hysteresis: for so long a host that was faulty takes no leader from a running host, and one
-	// that was slow or has started takes none for the sake of equal counts.
+	// recoveryDuration is the hysteresis: for so long a host that was faulty takes no leader from a running host, and
+	// one that was slow or has started takes none for the sake of equal counts.
 	recoveryDuration = 30 * time.Second
 	// maxDelaySample and delaySampleCount keep a single pause from counting as slowness.
 	maxDelaySample   = 100 * time.Millisecond
@@ -31,8 +31,8 @@ type hostLoad struct {
 	HealthyDuration time.Duration `cbor:"3,keyasint"`
 	IsStopping      bool          `cbor:"4,keyasint"`
 	Padding         []byte        `cbor:"5,keyasint,omitempty"`
-	// FaultDelay is the part of Delay that the load of the process does not explain, such as a slow disk or stolen CPU time.
-	// Only that part stays behind when a leader moves.
+	// FaultDelay is the part of Delay that the load of the process does not explain, such as a slow disk or stolen CPU
+	// time. Only that part stays behind when a leader moves.
 	FaultDelay time.Duration `cbor:"170,keyasint,omitempty"`
 	// CallRate is the number of calls per second that the leaders serve.
 	CallRate float64 `cbor:"220,keyasint,omitempty"`

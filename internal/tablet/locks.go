@@ -42,7 +42,8 @@ func (locks *keyLocks) addUsers(key string, delta int) *keyLock {
 		lock = &keyLock{holder: make(chan struct{}, 1)}
 		locks.locks[key] = lock
 	}
-	if lock.userCount += delta; lock.userCount == 0 {
+	lock.userCount += delta
+	if lock.userCount == 0 {
 		delete(locks.locks, key)
 	}
 	return lock

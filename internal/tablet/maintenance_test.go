@@ -77,7 +77,12 @@ func TestDeletionBeforeARestartEndsAShortageOfSpace(t *testing.T) {
 	options := leader.driver.host.options
 	require.NoError(t, leader.driver.host.Close())
 
-	options.FileSystem, options.Server = lowFS{disk, 8<<20 - 256<<10}, rpc.NewServer(options.Self.ID, c.credentials, &rpc.Meter{})
+	options.FileSystem, options.Server = lowFS{
+		disk,
+		8<<20 - 256<<10,
+	}, rpc.NewServer(
+		options.Self.ID, c.credentials, &rpc.Meter{},
+	)
 	host, err := OpenHost(options)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = host.Close() })
@@ -95,7 +100,10 @@ func TestDeletionBelowMinGarbageBytesEndsASmallerShortageOfSpace(t *testing.T) {
 	deleteLeadingKeys(t, leader, 1)
 	tableBytes := host.database.Metrics().Table.Local.LiveSize
 	resumeMaintenance()
-	waitUntil(t, "a compaction has freed one value", func() bool { return host.database.Metrics().Table.Local.LiveSize < tableBytes })
+	waitUntil(
+		t, "a compaction has freed one value",
+		func() bool { return host.database.Metrics().Table.Local.LiveSize < tableBytes },
+	)
 	deleteLeadingKeys(t, leader, 8)
 	waitForEndOfShortage(t, host)
 }

@@ -22,27 +22,32 @@ type Method[Request, Response any] string
 
 // Handle registers handler, which runs only where the tablet's leader is. Its ctx ends with the
 // leadership, and the call is then retried on the next leader with the same RequestID.
-func (method Method[Request, Response]) Handle(host *Host, handler func(context.Context, *Leader, RequestID, Request) (Response, error)) {
-	host.handlers.Store(string(method), handlerFunc(func(ctx context.Context, leader *Leader, id RequestID, body []byte) ([]byte, error) {
-		request, err := codec.Decode[Request](body)
-		if err != nil {
-			return nil, errkind.Invalid.Errorf("request of %s: %w", method, err)
-		}
-		caller := GetAuditedCaller(ctx)
-		if caller == nil {
-			return encodeResponse(handler(ctx, leader, id, request))
-		}
-		var encoded []byte
-		call := Call{Method: string(method), Caller: caller, Request: request}
-		err = host.options.Auditor.RunCall(ctx, leader, call, func(ctx context.Context) (err error) {
-			encoded, err = encodeResponse(handler(ctx, leader, id, request))
-			return err
-		})
-		if err != nil {
-			return nil, err
-		}
-		return encoded, nil
-	}))
+func (method Method[Request, Response]) Handle(
+	host *Host, handler func(context.Context, *Leader, RequestID, Request) (Response, error),
+) {
+	host.handlers.Store(
+		string(method),
+		handlerFunc(func(ctx context.Context, leader *Leader, id RequestID, body []byte) ([]byte, error) {
+			request, err := codec.Decode[Request](body)
+			if err != nil {
+				return nil, errkind.Invalid.Errorf("request of %s: %w", method, err)
+			}
+			caller := GetAuditedCaller(ctx)
+			if caller == nil {
+				return encodeResponse(handler(ctx, leader, id, request))
+			}
+			var encoded []byte
+			call := Call{Method: string(method), Caller: caller, Request: request}
+			err = host.options.Auditor.RunCall(ctx, leader, call, func(ctx context.Context) (err error) {
+				encoded, err = encodeResponse(handler(ctx, leader, id, request))
+				return err
+			})
+			if err != nil {
+				return nil, err
+			}
+			return encoded, nil
+		}),
+	)
 }
 
 func encodeResponse[Response any](response Response, err error) ([]byte, error) {
@@ -98,7 +103,8 @@ func (host *Host) receiveCall(ctx context.Context, request wire.CallRequest) (wi
 	case leader != nil && request.Method != "":
 		reply = host.runHandler(ctx, leader, request)
 	}
-	if err == nil && (reply.Disposition == wire.DispositionAnswered || reply.Disposition == wire.DispositionLate) && host.clock.HasTime() {
+	if err == nil && (reply.Disposition == wire.DispositionAnswered || reply.Disposition == wire.DispositionLate) &&
+		host.clock.HasTime() {
 		reply.UnixMicroseconds = host.clock.GetTime().UnixMicro()
 	}
 	status := d.status.Load()
@@ -133,7 +139,10 @@ func (host *Host) authorizeCall(ctx context.Context, request wire.CallRequest) e
 func (host *Host) runHandler(ctx context.Context, leader *Leader, request wire.CallRequest) wire.CallReply {
 	handler, isFound := host.handlers.Load(request.Method)
 	if !isFound {
-		return wire.CallReply{Disposition: wire.DispositionAnswered, Error: errkind.EncodeError(errkind.Invalid.Errorf("tablet method %q is unknown", request.Method))}
+		return wire.CallReply{
+			Disposition: wire.DispositionAnswered,
+			Error:       errkind.EncodeError(errkind.Invalid.Errorf("tablet method %q is unknown", request.Method)),
+		}
 	}
 	if request.Request.BaseIndex == 0 {
 		return wire.CallReply{Disposition: wire.DispositionExpired}
@@ -164,7 +173,12 @@ func (host *Host) runHandler(ctx context.Context, leader *Leader, request wire.C
 	case errors.Is(err, errLate):
 		return wire.CallReply{Disposition: wire.DispositionLate}
 	}
-	return wire.CallReply{Disposition: wire.DispositionAnswered, Body: body, Error: errkind.EncodeError(err), HasOutcome: hasOutcome.Load()}
+	return wire.CallReply{
+		Disposition: wire.DispositionAnswered,
+		Body:        body,
+		Error:       errkind.EncodeError(err),
+		HasOutcome:  hasOutcome.Load(),
+	}
 }
 
 // relayCall forwards only to a member of the tablet, and only one hop.
@@ -172,7 +186,8 @@ func (d *driver) relayCall(ctx context.Context, request wire.CallRequest) (wire.
 	for _, member := range d.status.Load().Peers {
 		if member.ID == request.RelayTo {
 			request.Caller = d.host.selectAuditedCaller(ctx, request)
-			if request.RelayTo, request.IsRelayed = 0, true; request.Method == "" {
+			request.RelayTo, request.IsRelayed = 0, true
+			if request.Method == "" {
 				d.host.leaderChecker.checkLeaderReplies(member)
 			}
 			return wire.CallMethod.Call(ctx, d.host.options.Client, member, request)

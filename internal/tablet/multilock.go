@@ -5,9 +5,11 @@ import (
 	"slices"
 )
 
-// UpdateWithLocks is Update that holds several lock keys. A transaction on many records needs that: it takes longer than
-// those on one of them, and so could lose every conflict.
-func UpdateWithLocks[T any](ctx context.Context, leader *Leader, id RequestID, lockKeys []string, function func(*Transaction) (T, error)) (T, error) {
+// UpdateWithLocks is Update that holds several lock keys. A transaction on many records needs that: it takes longer
+// than those on one of them, and so could lose every conflict.
+func UpdateWithLocks[T any](
+	ctx context.Context, leader *Leader, id RequestID, lockKeys []string, function func(*Transaction) (T, error),
+) (T, error) {
 	if len(lockKeys) == 1 {
 		return Update(ctx, leader, id, lockKeys[0], function)
 	}

@@ -127,7 +127,9 @@ func (recording *recordingReader) Get(key []byte) ([]byte, uint64, error) {
 }
 
 // Scan records the range up to the key at which visit stopped.
-func (recording *recordingReader) Scan(start, end []byte, visit func(key, value []byte, version uint64) (bool, error)) error {
+func (recording *recordingReader) Scan(
+	start, end []byte, visit func(key, value []byte, version uint64) (bool, error),
+) error {
 	visitedEnd := end
 	err := recording.reader.Scan(start, end, func(key, value []byte, version uint64) (bool, error) {
 		more, err := visit(key, value, version)

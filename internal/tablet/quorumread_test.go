@@ -32,7 +32,9 @@ func listCounts(reader Reader, start string) (map[string]int64, error) {
 
 // callUntilConfirmed repeats a read whose members had an unapplied write to its keys. Each attempt has a new
 // router, because slow reads can raise the delay of a quorum read above the attempt's timeout.
-func callUntilConfirmed[Response any](c *testCluster, method Method[string, Response], key string) (response Response, err error) {
+func callUntilConfirmed[Response any](
+	c *testCluster, method Method[string, Response], key string,
+) (response Response, err error) {
 	waitUntil(c.t, "a quorum confirms the read", func() bool {
 		router := c.newInformedRouter()
 		ctx, cancel := context.WithTimeout(c.t.Context(), 300*time.Millisecond)
@@ -54,9 +56,12 @@ func TestQuorumAnswersTheReadsThatTheLeaderDoesNot(t *testing.T) {
 		getCountMethod.HandleView(node.host, readCount)
 		listCountsMethod.HandleView(node.host, listCounts)
 		for _, method := range []string{string(getCountMethod), string(listCountsMethod)} {
-			node.host.handlers.Store(method, handlerFunc(func(ctx context.Context, _ *Leader, _ RequestID, _ []byte) ([]byte, error) {
-				return blockUntilCancelled[string, []byte](ctx, method)
-			}))
+			node.host.handlers.Store(
+				method,
+				handlerFunc(func(ctx context.Context, _ *Leader, _ RequestID, _ []byte) ([]byte, error) {
+					return blockUntilCancelled[string, []byte](ctx, method)
+				}),
+			)
 		}
 	}
 	expectedCounts := map[string]int64{}

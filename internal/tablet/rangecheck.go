@@ -19,13 +19,20 @@ type rangeCheck struct {
 // by the time of the commit.
 func (transaction *Transaction) GetUnconditionalReader() Reader { return transaction.reader }
 
-// SetRangeCheck makes the transaction run again unless holds accepts the latest state just before the commit. From then until
-// the commit, no other transaction with a check on an overlapping range commits. A transaction has at most one check.
+// SetRangeCheck makes the transaction run again unless holds accepts the latest state just before the commit. From then
+// until the commit, no other transaction with a check on an overlapping range commits. A transaction has at most one
+// check.
 func (transaction *Transaction) SetRangeCheck(start, end []byte, holds func(Reader) bool) {
-	transaction.rangeCheck = &rangeCheck{start: bytes.Clone(start), end: bytes.Clone(end), holds: holds, isReleased: make(chan struct{})}
+	transaction.rangeCheck = &rangeCheck{
+		start:      bytes.Clone(start),
+		end:        bytes.Clone(end),
+		holds:      holds,
+		isReleased: make(chan struct{}),
+	}
 }
 
-// rangeLocks belongs to one Leader. That suffices, because a leadership starts after all earlier commands have been applied.
+// rangeLocks belongs to one Leader. That suffices, because a leadership starts after all earlier commands have been
+// applied.
 type rangeLocks struct {
 	mutex sync.Mutex
 	// holders have disjoint ranges.
@@ -52,7 +59,8 @@ func (locks *rangeLocks) releaseRange(check *rangeCheck) {
 	close(check.isReleased)
 }
 
-// runRangeCheck accepts a nil check. If isValid, the caller must call release once its command has been applied, or cannot be.
+// runRangeCheck accepts a nil check. If isValid, the caller must call release once its command has been applied, or
+// cannot be.
 func (leader *Leader) runRangeCheck(ctx context.Context, check *rangeCheck) (isValid bool, release func(), err error) {
 	if check == nil {
 		return true, func() {}, nil

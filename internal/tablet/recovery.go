@@ -61,7 +61,8 @@ func (host *Host) describeRecordFailure(id ID) string {
 // GetMembership returns the membership that the leader has applied.
 func (leader *Leader) GetMembership() Membership { return leader.driver.status.Load().Membership }
 
-// ListRecoveredTablets returns the tablets of which this host has a replica that holds data and has recovered since its start.
+// ListRecoveredTablets returns the tablets of which this host has a replica that holds data and has recovered since its
+// start.
 func (host *Host) ListRecoveredTablets() (ids []ID) {
 	for _, d := range host.listDrivers() {
 		if status := d.status.Load(); status.IsRecovered && status.Membership.Index > 0 && !d.isStopped() {
@@ -92,8 +93,8 @@ func (host *Host) ViewStoredState(id ID, read func(reader Reader, appliedIndex u
 // HasLossDeclaration reports whether DeclareLost has reached the host since its start.
 func (host *Host) HasLossDeclaration() bool { return host.hasLossDeclaration.Load() }
 
-// DeleteTombstones durably forgets the replicas that were removed from the host. It must precede a change of the restore
-// epoch, because the membership indexes of different epochs cannot be compared.
+// DeleteTombstones durably forgets the replicas that were removed from the host. It must precede a change of the
+// restore epoch, because the membership indexes of different epochs cannot be compared.
 func (host *Host) DeleteTombstones() error {
 	return host.runTask(func() error {
 		ids, err := listTablets(host.database.DB)
@@ -112,11 +113,15 @@ func (host *Host) DeleteTombstones() error {
 }
 
 // DeclareLost passes declaration to the recoveries that are running on host, and returns them. It needs no leader.
-func DeclareLost(ctx context.Context, client *rpc.Client, host topology.Peer, declaration LossDeclaration) ([]PendingRecovery, error) {
+func DeclareLost(
+	ctx context.Context, client *rpc.Client, host topology.Peer, declaration LossDeclaration,
+) ([]PendingRecovery, error) {
 	return declareLostMethod.Call(ctx, client, host, declareLostRequest{Format: wire.Format, Declaration: declaration})
 }
 
-func (host *Host) receiveLossDeclaration(ctx context.Context, request declareLostRequest) (recoveries []PendingRecovery, err error) {
+func (host *Host) receiveLossDeclaration(
+	ctx context.Context, request declareLostRequest,
+) (recoveries []PendingRecovery, err error) {
 	if err := wire.CheckFormat(request.Format); err != nil {
 		return nil, err
 	}
@@ -132,7 +137,10 @@ func (host *Host) receiveLossDeclaration(ctx context.Context, request declareLos
 		if err := d.submitAction(ctx, func() { d.replica.DeclareLost(request.Declaration) }); err != nil && !d.isStopped() {
 			return nil, err
 		}
-		recoveries = append(recoveries, PendingRecovery{Tablet: d.id, AbsentVoters: status.AbsentVoters, Members: status.Membership.Peers})
+		recoveries = append(
+			recoveries,
+			PendingRecovery{Tablet: d.id, AbsentVoters: status.AbsentVoters, Members: status.Membership.Peers},
+		)
 	}
 	return recoveries, nil
 }

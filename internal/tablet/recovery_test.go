@@ -34,13 +34,19 @@ func TestRouterFindsTheLeaderThroughAFormerMember(t *testing.T) {
 	t.Parallel()
 	var recorded atomic.Pointer[Membership]
 	recorded.Store(&Membership{})
-	c := startCluster(t, 6, 3, HostOptions{GetRecordedMembership: func(ID) (Membership, error) { return *recorded.Load(), nil }})
+	c := startCluster(
+		t, 6, 3, HostOptions{GetRecordedMembership: func(ID) (Membership, error) { return *recorded.Load(), nil }},
+	)
 	c.requireCall(incrementMethod, "key", 1)
 	requireTrue(c, changeMembersMethod, c.peers[3:])
 	_, leader := c.waitForLeader()
 	recorded.Store(new(leader.GetMembership()))
-	waitUntil(t, "the former member has deleted its replica", func() bool { return len(c.nodes[0].host.ListTablets()) == 0 })
-	c.router = routing.NewRouter(c.client, func(ID) []topology.Peer { return []topology.Peer{{Address: c.peers[0].Address}} })
+	waitUntil(
+		t, "the former member has deleted its replica", func() bool { return len(c.nodes[0].host.ListTablets()) == 0 },
+	)
+	c.router = routing.NewRouter(
+		c.client, func(ID) []topology.Peer { return []topology.Peer{{Address: c.peers[0].Address}} },
+	)
 	c.requireCall(incrementMethod, "key", 2)
 }
 
@@ -91,7 +97,9 @@ func TestColdStartAtNewAddressesDoesNotWaitForEmptiedServers(t *testing.T) {
 		if index >= 8 {
 			node.disk, node.peer.ID = vfs.NewCrashableMem(), node.peer.ID+100
 		}
-		node.endpoint = rpctest.StartEndpoint(t, c.credentials, topology.Peer{ID: node.peer.ID, Address: newLoopbackAddress()})
+		node.endpoint = rpctest.StartEndpoint(
+			t, c.credentials, topology.Peer{ID: node.peer.ID, Address: newLoopbackAddress()},
+		)
 		node.peer, seeds = node.endpoint.Peer, append(seeds, node.endpoint.Peer)
 	}
 	c.options.ListAddresses = func(id topology.NodeID) []string {

@@ -21,7 +21,8 @@ const releaseMethod Method[[]RequestID, struct{}] = wire.ReleaseMethod
 // outcomeFlagKey is the context key of an *atomic.Bool that Update sets when it returns a stored outcome.
 type outcomeFlagKey struct{}
 
-// pendingReleases holds the request IDs that a leader has received and not proposed. It belongs to the driver's goroutine.
+// pendingReleases holds the request IDs that a leader has received and not proposed. It belongs to the driver's
+// goroutine.
 type pendingReleases struct {
 	ids []RequestID
 	// timer is nil while ids is empty.
@@ -60,7 +61,10 @@ func (leader *Leader) WaitForReleases(ctx context.Context) error {
 	horizon := leader.driver.status.Load().Applied
 	for range releaseWaitTimeout / releaseCheckInterval {
 		var hasOutcomes bool
-		if err := leader.readState(func(reader *stateReader) { hasOutcomes = reader.view.HasOutcomesBelow(horizon) }); err != nil || !hasOutcomes {
+		if err := leader.readState(
+			func(reader *stateReader) { hasOutcomes = reader.view.HasOutcomesBelow(horizon) },
+		); err != nil ||
+			!hasOutcomes {
 			return err
 		}
 		leader.flushReleases()

@@ -106,7 +106,10 @@ func TestSnapshotCatchUpAfterTruncation(t *testing.T) {
 	}
 	c.incrementRange("key", 2, 50)
 	logPrefix := getTabletPrefix(testTablet).AppendTag('l')
-	waitUntil(t, "the log is truncated", func() bool { return max(countKeys(leaderNode, logPrefix), countKeys(followers[1], logPrefix)) < 10 })
+	waitUntil(
+		t, "the log is truncated",
+		func() bool { return max(countKeys(leaderNode, logPrefix), countKeys(followers[1], logPrefix)) < 10 },
+	)
 	c.startNode(followers[0])
 	c.waitForCurrentMembers()
 	c.crashNodes(followers[0])
@@ -128,23 +131,30 @@ func TestSnapshotThatOutlastsHeartbeatsIsInstalled(t *testing.T) {
 	// The host registers with an unused server, so that endpoint can delay its snapshots.
 	endpoint := rpctest.StartEndpoint(t, c.credentials, topology.Peer{ID: 2})
 	host, err := OpenHost(HostOptions{
-		Directory: "metadata", FileSystem: vfs.NewMem(), Self: endpoint.Peer, Server: rpc.NewServer(2, c.credentials, endpoint.Meter), Client: endpoint.Client,
+		Directory:  "metadata",
+		FileSystem: vfs.NewMem(),
+		Self:       endpoint.Peer,
+		Server:     rpc.NewServer(2, c.credentials, endpoint.Meter),
+		Client:     endpoint.Client,
 	})
 	require.NoError(t, err)
 	defer host.Close()
 	host.transport.Register(endpoint.Server)
 	var firstSnapshot sync.Once
-	snapshotMethod.HandleStream(endpoint.Server, func(ctx context.Context, request snapshotRequest, payload io.Reader, respond rpc.Responder[struct{}]) error {
-		firstSnapshot.Do(func() {
-			poll := replica.Message{Poll: &replica.Poll{MinTerm: request.Header.LeaderTerm + 1}}
-			host.transport.SendMessage(testTablet, replica.Envelope{To: request.From, Message: poll})
-		})
-		var parts []io.Reader
-		for range 6 {
-			parts = append(parts, io.LimitReader(payload, largeValueBytes), delayedEOF{400 * time.Millisecond})
-		}
-		return host.receiveSnapshot(ctx, request, io.MultiReader(append(parts, payload)...), respond)
-	})
+	snapshotMethod.HandleStream(
+		endpoint.Server,
+		func(ctx context.Context, request snapshotRequest, payload io.Reader, respond rpc.Responder[struct{}]) error {
+			firstSnapshot.Do(func() {
+				poll := replica.Message{Poll: &replica.Poll{MinTerm: request.Header.LeaderTerm + 1}}
+				host.transport.SendMessage(testTablet, replica.Envelope{To: request.From, Message: poll})
+			})
+			var parts []io.Reader
+			for range 6 {
+				parts = append(parts, io.LimitReader(payload, largeValueBytes), delayedEOF{400 * time.Millisecond})
+			}
+			return host.receiveSnapshot(ctx, request, io.MultiReader(append(parts, payload)...), respond)
+		},
+	)
 	_, leader := c.waitForLeader()
 	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 	defer cancel()
@@ -209,7 +219,10 @@ func TestStalledSnapshotSenderBlocksNoOther(t *testing.T) {
 		_, err := snapshotMethod.CallStream(t.Context(), c.client, node.peer, request, stalledReader, nil)
 		stalledResult <- err
 	}()
-	waitUntil(t, "the first transfer starts", func() bool { return node.host.getDriver(testTablet).snapshotCount.Load() == 1 })
+	waitUntil(
+		t, "the first transfer starts",
+		func() bool { return node.host.getDriver(testTablet).snapshotCount.Load() == 1 },
+	)
 	_, err := snapshotMethod.CallStream(t.Context(), c.client, node.peer, request, bytes.NewReader([]byte{0}), nil)
 	require.NoError(t, err)
 	_, err = stalledWriter.Write([]byte{0})
@@ -251,7 +264,10 @@ func TestCancelledChangeLeavesALearnerThatTheNextOneDrops(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	result := make(chan error)
 	go func() { result <- leader.ChangeMembers(ctx, c.peers) }()
-	waitUntil(t, "the dead node is a learner", func() bool { return slices.Contains(leader.ListMembers(), Member{Peer: c.peers[1]}) })
+	waitUntil(
+		t, "the dead node is a learner",
+		func() bool { return slices.Contains(leader.ListMembers(), Member{Peer: c.peers[1]}) },
+	)
 	cancel()
 	require.ErrorIs(t, <-result, context.Canceled)
 	require.NoError(t, leader.ChangeMembers(t.Context(), c.peers[:1]))

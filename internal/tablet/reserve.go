@@ -40,7 +40,8 @@ func (reserve *spaceReserve) allocateFiles() {
 	defer reserve.mutex.Unlock()
 	for ; reserve.allocatedCount < reserveFileCount; reserve.allocatedCount++ {
 		usage, err := reserve.fileSystem.GetDiskUsage(reserve.directory)
-		if err != nil || usage.AvailBytes < minAvailableBytes || uint64(reserve.allocatedCount+1)*reserveFileBytes > usage.TotalBytes/minCapacityRatio {
+		if err != nil || usage.AvailBytes < minAvailableBytes ||
+			uint64(reserve.allocatedCount+1)*reserveFileBytes > usage.TotalBytes/minCapacityRatio {
 			return
 		}
 		file, err := reserve.fileSystem.OpenReadWrite(reserve.getPath(reserve.allocatedCount), vfs.WriteCategoryUnspecified)
@@ -57,7 +58,10 @@ func (reserve *spaceReserve) releaseFile() bool {
 	for index := reserveFileCount - 1; index >= 0; index-- {
 		if reserve.fileSystem.Remove(reserve.getPath(index)) == nil {
 			reserve.allocatedCount = min(reserve.allocatedCount, index)
-			slog.Warn("the file system is full; released reserved space for metadata", "directory", reserve.directory, "remaining_bytes", index*reserveFileBytes)
+			slog.Warn(
+				"the file system is full; released reserved space for metadata", "directory", reserve.directory,
+				"remaining_bytes", index*reserveFileBytes,
+			)
 			return true
 		}
 	}

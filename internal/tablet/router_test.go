@@ -162,7 +162,12 @@ func TestRouterFindsTheLeaderFromUnreliableSeeds(t *testing.T) {
 	c := startCluster(t, 5, 3, HostOptions{})
 	_, others := c.waitForCurrentMembers()
 	c.crashNodes(c.nodes[4])
-	seeds := []topology.Peer{c.peers[4], {ID: 99, Address: c.peers[0].Address}, {Address: c.peers[3].Address}, {Address: others[0].peer.Address}}
+	seeds := []topology.Peer{
+		c.peers[4],
+		{ID: 99, Address: c.peers[0].Address},
+		{Address: c.peers[3].Address},
+		{Address: others[0].peer.Address},
+	}
 	c.router = routing.NewRouter(c.client, func(ID) []topology.Peer { return seeds })
 	c.requireCall(incrementMethod, "key", 1)
 }
@@ -172,18 +177,28 @@ func TestRouterRelaysAroundAnUnreachableLeader(t *testing.T) {
 	c := startCluster(t, 3, 3, HostOptions{})
 	leaderNode, followers := c.waitForCurrentMembers()
 	// The router learns an address for the leader at which requests vanish; the members use the real one.
-	silent := startScriptedMember(t, c.credentials, leaderNode.peer.ID, func(ctx context.Context, _ wire.CallRequest) wire.CallReply {
-		<-ctx.Done()
-		return wire.CallReply{}
-	})
-	member := startScriptedMember(t, c.credentials, followers[0].peer.ID, func(ctx context.Context, request wire.CallRequest) wire.CallReply {
-		reply, _ := followers[0].host.receiveCall(ctx, request)
-		if reply.Leader.ID == leaderNode.peer.ID {
-			reply.Leader = silent.Peer
-		}
-		reply.Membership.Peers = nil
-		return reply
-	})
+	silent := startScriptedMember(
+		t,
+		c.credentials,
+		leaderNode.peer.ID,
+		func(ctx context.Context, _ wire.CallRequest) wire.CallReply {
+			<-ctx.Done()
+			return wire.CallReply{}
+		},
+	)
+	member := startScriptedMember(
+		t,
+		c.credentials,
+		followers[0].peer.ID,
+		func(ctx context.Context, request wire.CallRequest) wire.CallReply {
+			reply, _ := followers[0].host.receiveCall(ctx, request)
+			if reply.Leader.ID == leaderNode.peer.ID {
+				reply.Leader = silent.Peer
+			}
+			reply.Membership.Peers = nil
+			return reply
+		},
+	)
 	c.router = routing.NewRouter(c.client, func(ID) []topology.Peer { return []topology.Peer{member.Peer} })
 	c.incrementRange("key", 1, 3)
 }
@@ -230,7 +245,10 @@ func TestRefusedConnectionsAreReportedAsTheCause(t *testing.T) {
 }
 
 // startScriptedMember serves wire.CallMethod with answer in place of a host.
-func startScriptedMember(t *testing.T, credentials *rpc.Credentials, id topology.NodeID, answer func(context.Context, wire.CallRequest) wire.CallReply) *rpctest.Endpoint {
+func startScriptedMember(
+	t *testing.T, credentials *rpc.Credentials, id topology.NodeID,
+	answer func(context.Context, wire.CallRequest) wire.CallReply,
+) *rpctest.Endpoint {
 	endpoint := rpctest.StartEndpoint(t, credentials, topology.Peer{ID: id})
 	wire.CallMethod.Handle(endpoint.Server, func(ctx context.Context, request wire.CallRequest) (wire.CallReply, error) {
 		return answer(ctx, request), nil
@@ -278,7 +296,9 @@ func TestCallIsRelayedAroundALinkThatDropsLargePackets(t *testing.T) {
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 	defer cancel()
-	count, err := incrementMethod.Call(ctx, routing.NewRouter(client, c.listCandidates), testTablet, strings.Repeat("k", 60_000))
+	count, err := incrementMethod.Call(
+		ctx, routing.NewRouter(client, c.listCandidates), testTablet, strings.Repeat("k", 60_000),
+	)
 	require.NoError(t, err)
 	require.EqualValues(t, 1, count)
 }

@@ -19,7 +19,10 @@ func TestCopyOfAMemberTakesPartOnlyAfterTheOriginalHasStopped(t *testing.T) {
 	c := startCluster(t, 4, 4, HostOptions{})
 	_, followers := c.waitForCurrentMembers()
 	original := followers[0]
-	copied := &testNode{peer: topology.Peer{ID: original.peer.ID, Address: newLoopbackAddress()}, disk: original.copyDisk()}
+	copied := &testNode{
+		peer: topology.Peer{ID: original.peer.ID, Address: newLoopbackAddress()},
+		disk: original.copyDisk(),
+	}
 	c.incrementRange("key", 1, 10)
 	c.startNode(copied)
 	hasRecovered := func() bool { return len(copied.host.ListRecoveredTablets()) > 0 }
@@ -72,8 +75,8 @@ func TestPausedMemberRecoversAgainIfItsPeerHasRestarted(t *testing.T) {
 	resumeMemberAfterItsCopy(t, true).requireCall(getCountMethod, "key", 20)
 }
 
-// resumeMemberAfterItsCopy acknowledges 20 increments of "key". The original and the lagging member are a quorum of 3, and
-// lack the 10 that the copy has acknowledged. restartsLagging restarts that member while the copy runs.
+// resumeMemberAfterItsCopy acknowledges 20 increments of "key". The original and the lagging member are a quorum of 3,
+// and lack the 10 that the copy has acknowledged. restartsLagging restarts that member while the copy runs.
 func resumeMemberAfterItsCopy(t *testing.T, restartsLagging bool) *testCluster {
 	c := startCluster(t, 3, 3, HostOptions{})
 	holder, followers := c.waitForCurrentMembers()
@@ -96,7 +99,8 @@ func resumeMemberAfterItsCopy(t *testing.T, restartsLagging bool) *testCluster {
 	d := original.host.getDriver(testTablet)
 	require.NoError(t, d.submitAction(pause, func() {
 		if restartsLagging {
-			// Without a known leader, the blocked driver sends no keep-alives, to which the holder would answer by stopping it.
+			// Without a known leader, the blocked driver sends no keep-alives, to which the holder would answer by
+			// stopping it.
 			status := *d.status.Load()
 			status.Leader = topology.Peer{}
 			d.status.Store(&status)
@@ -104,7 +108,10 @@ func resumeMemberAfterItsCopy(t *testing.T, restartsLagging bool) *testCluster {
 		<-pause.Done()
 	}))
 	disconnects[original]()
-	copied := &testNode{peer: topology.Peer{ID: original.peer.ID, Address: newLoopbackAddress()}, disk: original.copyDisk()}
+	copied := &testNode{
+		peer: topology.Peer{ID: original.peer.ID, Address: newLoopbackAddress()},
+		disk: original.copyDisk(),
+	}
 	c.startNode(copied)
 	waitUntil(t, "the copy has recovered", func() bool { return len(copied.host.ListRecoveredTablets()) > 0 })
 	if restartsLagging {

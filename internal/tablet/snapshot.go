@@ -39,7 +39,8 @@ type snapshotRequest struct {
 }
 
 // startSnapshot must run in the driver's goroutine, right after the commit of the flush. It cancels an earlier
-// transfer to the same member. Reporting that one's failure would make Raft replace the new transfer in turn, without end.
+// transfer to the same member. Reporting that one's failure would make Raft replace the new transfer in turn, without
+// end.
 func (d *driver) startSnapshot(outgoing replica.OutgoingSnapshot) {
 	to := outgoing.To.ID
 	if cancelEarlier := d.snapshotCancels[to]; cancelEarlier != nil {
@@ -89,7 +90,9 @@ func (d *driver) sendSnapshot(ctx context.Context, outgoing replica.OutgoingSnap
 	}()
 	request := snapshotRequest{Format: wire.Format, From: d.host.options.Self, Tablet: d.id, Header: outgoing.Header}
 	payload := wire.ProgressReader{Reader: reader, StallTimer: stallTimer, Timeout: snapshotStallTimeout}
-	_, err := snapshotMethod.CallStream(ctx, d.host.options.Client, d.host.transport.ResolvePeer(outgoing.To), request, payload, nil)
+	_, err := snapshotMethod.CallStream(
+		ctx, d.host.options.Client, d.host.transport.ResolvePeer(outgoing.To), request, payload, nil,
+	)
 	reader.Close()
 	<-written
 	return err
@@ -101,7 +104,10 @@ func writeRecords(output io.Writer, source *pebbleSource, prefix kv.Prefix) erro
 		_, err := writer.Write(wire.AppendFrame(writer.AvailableBuffer(), field))
 		return err == nil
 	}
-	source.Scan(prefix, prefix.GetEnd(), func(key, value []byte) bool { return writeFrame(key[len(prefix):]) && writeFrame(value) })
+	source.Scan(
+		prefix, prefix.GetEnd(),
+		func(key, value []byte) bool { return writeFrame(key[len(prefix):]) && writeFrame(value) },
+	)
 	if source.err != nil {
 		return source.err
 	}
@@ -129,7 +135,9 @@ func readRecords(input io.Reader, visit func(key, value []byte) error) error {
 
 // receiveSnapshot stages the records under a new generation, which nothing reads until the replica
 // switches to it.
-func (host *Host) receiveSnapshot(_ context.Context, request snapshotRequest, payload io.Reader, respond rpc.Responder[struct{}]) error {
+func (host *Host) receiveSnapshot(
+	_ context.Context, request snapshotRequest, payload io.Reader, respond rpc.Responder[struct{}],
+) error {
 	if err := wire.CheckFormat(request.Format); err != nil {
 		return err
 	}
@@ -153,7 +161,8 @@ func (host *Host) receiveSnapshot(_ context.Context, request snapshotRequest, pa
 	return respond(struct{}{}, nil)
 }
 
-// stageRecords ingests the records as sorted tables. It holds no task while it reads, so a stalled sender cannot block Close.
+// stageRecords ingests the records as sorted tables. It holds no task while it reads, so a stalled sender cannot block
+// Close.
 func (d *driver) stageRecords(payload io.Reader, prefix kv.Prefix) (err error) {
 	var table *tableFile
 	snapshotNumber, encodedKey, byteCount := d.snapshotCount.Add(1), slices.Clone(prefix), 0
@@ -167,7 +176,8 @@ func (d *driver) stageRecords(payload io.Reader, prefix kv.Prefix) (err error) {
 			return errkind.Unavailable.Errorf("the snapshot of tablet %d was superseded, or its replica has stopped", d.id)
 		}
 		finished := table
-		if table, byteCount = nil, 0; finished == nil {
+		table, byteCount = nil, 0
+		if finished == nil {
 			return nil
 		}
 		return d.host.runTask(func() error { return finished.ingestInto(d.ctx, d.host.database.DB) })

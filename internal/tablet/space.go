@@ -22,9 +22,11 @@ const (
 	defaultReservePercent = 2
 	// minWorkingBytes holds the flush of all memtables and the write-ahead logs that replace theirs.
 	minWorkingBytes = 8 * memTableBytes
-	// fullHoldDuration is how long a disk counts as full after it was. A flush that fails frees its output until the next attempt.
+	// fullHoldDuration is how long a disk counts as full after it was. A flush that fails frees its output until the
+	// next attempt.
 	fullHoldDuration = 10 * time.Second
-	// AmpleSpaceFactor covers the growth from 8 to 12 voters, which adds half of the size on average, with its uneven spread and its compactions.
+	// AmpleSpaceFactor covers the growth from 8 to 12 voters, which adds half of the size on average, with its uneven
+	// spread and its compactions.
 	AmpleSpaceFactor = 2
 )
 
@@ -89,8 +91,8 @@ func getMinAvailableBytes(totalBytes, reservedBytes uint64) uint64 {
 	return max(reservedBytes/4*3, min(minWorkingBytes, totalBytes/4))
 }
 
-// getCapacityBytes returns the size of replicas that a disk can hold. It subtracts minWorkingBytes even if minBytes is smaller,
-// because write-ahead logs do not shrink with the disk. It is at least 1, because 0 means unknown.
+// getCapacityBytes returns the size of replicas that a disk can hold. It subtracts minWorkingBytes even if minBytes is
+// smaller, because write-ahead logs do not shrink with the disk. It is at least 1, because 0 means unknown.
 func getCapacityBytes(liveBytes, availableBytes, minBytes uint64) uint64 {
 	unusableBytes := max(minBytes, minWorkingBytes)
 	return max(liveBytes+availableBytes, unusableBytes+1) - unusableBytes
@@ -121,7 +123,10 @@ func (monitor *spaceMonitor) runChecks(ctx context.Context) {
 		isLow := usage.AvailBytes < minBytes
 		wasLow := monitor.isLow.Swap(isLow)
 		if isLow && !wasLow {
-			slog.Warn("the metadata disk is low on space", "directory", monitor.options.Directory, "available_bytes", usage.AvailBytes, "min_bytes", minBytes)
+			slog.Warn(
+				"the metadata disk is low on space", "directory", monitor.options.Directory, "available_bytes",
+				usage.AvailBytes, "min_bytes", minBytes,
+			)
 		}
 	}
 }
@@ -150,9 +155,15 @@ func CheckVoterSpace(members []Member, isLow func(topology.NodeID) bool) error {
 	switch quorum := voterCount/2 + 1; {
 	case len(lowAddresses) == 0:
 	case voterCount-len(lowAddresses) <= quorum:
-		return errkind.NoSpace.Errorf("%d of %d metadata servers are low on disk space: %s", len(lowAddresses), voterCount, strings.Join(lowAddresses, ", "))
+		return errkind.NoSpace.Errorf(
+			"%d of %d metadata servers are low on disk space: %s", len(lowAddresses), voterCount,
+			strings.Join(lowAddresses, ", "),
+		)
 	case usableCount < quorum:
-		return errkind.Unavailable.Errorf("%d of %d metadata servers are up to date and have disk space, and a write needs %d", usableCount, voterCount, quorum)
+		return errkind.Unavailable.Errorf(
+			"%d of %d metadata servers are up to date and have disk space, and a write needs %d", usableCount,
+			voterCount, quorum,
+		)
 	}
 	return nil
 }

@@ -30,7 +30,10 @@ func TestTabletGrowsOnlyIfItCanLoseTheVotersThatAreLowOnSpace(t *testing.T) {
 	} {
 		var members []Member
 		for index, state := range states {
-			members = append(members, Member{Peer: topology.Peer{ID: topology.NodeID(index)}, IsVoter: state != 'x', IsCurrent: state != 'd'})
+			members = append(
+				members,
+				Member{Peer: topology.Peer{ID: topology.NodeID(index)}, IsVoter: state != 'x', IsCurrent: state != 'd'},
+			)
 		}
 		err := CheckVoterSpace(members, func(id topology.NodeID) bool { return states[id] == 'l' || states[id] == 'x' })
 		require.Equal(t, expected, errkind.GetKind(err), "members %s: %v", states, err)
@@ -89,7 +92,9 @@ func TestLeaderLearnsWhichFollowersAreLowOnSpace(t *testing.T) {
 	leaderNode, _ := c.waitForLeader()
 	followers := slices.DeleteFunc(slices.Clone(c.nodes), func(node *testNode) bool { return node == leaderNode })
 	followers[0].host.space.isLow.Store(true)
-	waitUntil(t, "the leader has the report", func() bool { return leaderNode.host.space.isLowOnSpace(followers[0].peer.ID) })
+	waitUntil(
+		t, "the leader has the report", func() bool { return leaderNode.host.space.isLowOnSpace(followers[0].peer.ID) },
+	)
 	c.waitForGrowResult("")
 
 	followers[1].host.space.isLow.Store(true)
@@ -186,7 +191,10 @@ func TestNewLeaderAwaitsSlowVotersBeforeItRefusesGrowth(t *testing.T) {
 	}
 	t.Parallel()
 	var firstMembers atomic.Pointer[[]Member]
-	c := startCluster(t, 5, 5, HostOptions{OnLeadership: func(_ context.Context, leader *Leader) { firstMembers.Store(new(leader.ListMembers())) }})
+	c := startCluster(
+		t, 5, 5,
+		HostOptions{OnLeadership: func(_ context.Context, leader *Leader) { firstMembers.Store(new(leader.ListMembers())) }},
+	)
 	_, followers := c.waitForCurrentMembers()
 	isResumed := make(chan struct{})
 	defer close(isResumed)
@@ -199,7 +207,10 @@ func TestNewLeaderAwaitsSlowVotersBeforeItRefusesGrowth(t *testing.T) {
 	firstMembers.Store(nil)
 	waitUntil(t, "another voter leads", func() bool {
 		if node, leader := c.findLeader(); leader != nil && firstMembers.Load() == nil {
-			_ = leader.TransferLeadership(t.Context(), followers[slices.IndexFunc(followers, func(other *testNode) bool { return other != node })].peer.ID)
+			_ = leader.TransferLeadership(
+				t.Context(),
+				followers[slices.IndexFunc(followers, func(other *testNode) bool { return other != node })].peer.ID,
+			)
 		}
 		return firstMembers.Load() != nil
 	})
@@ -211,7 +222,8 @@ func TestNewLeaderAwaitsSlowVotersBeforeItRefusesGrowth(t *testing.T) {
 	})
 }
 
-// limitDisk fails the node's writes while its files hold more than capacityBytes. The result is set by the first such write.
+// limitDisk fails the node's writes while its files hold more than capacityBytes. The result is set by the first such
+// write.
 func (node *testNode) limitDisk(capacityBytes int64) (hasFilled *atomic.Bool) {
 	hasFilled = &atomic.Bool{}
 	node.onOperation.Store(new(func(operation errorfs.Op) error {
@@ -229,7 +241,8 @@ func (node *testNode) limitDisk(capacityBytes int64) (hasFilled *atomic.Bool) {
 			return err
 		}
 		hasFilled.Store(true)
-		// errorfs reports the removal of a missing reserve file as a success, so the host would repeat the write without a pause.
+		// errorfs reports the removal of a missing reserve file as a success, so the host would repeat the write
+		// without a pause.
 		time.Sleep(100 * time.Millisecond)
 		return syscall.ENOSPC
 	}))

@@ -12,9 +12,10 @@ import (
 	"restripe/internal/tablet/wire"
 )
 
-// The monotonic clock of a suspended machine stops, so its cluster time is behind when it resumes, and nothing on that machine
-// shows it. A transaction therefore uses the time only if another machine has confirmed it since the request began. That is
-// normally the caller, whose request carries its wall time. Otherwise the transaction waits for a round of the clock sampler.
+// The monotonic clock of a suspended machine stops, so its cluster time is behind when it resumes, and nothing on that
+// machine shows it. A transaction therefore uses the time only if another machine has confirmed it since the request
+// began. That is normally the caller, whose request carries its wall time. Otherwise the transaction waits for a round
+// of the clock sampler.
 
 // callerClockKey is the context key of wire.CallRequest.CallerClock.
 type callerClockKey struct{}

@@ -14,7 +14,8 @@ const (
 	minCompactionPause    = 100 * time.Millisecond
 )
 
-// reportIfSparse hands the range that iterator has passed to an idle compactor. If that is busy, a later scan reports the range again.
+// reportIfSparse hands the range that iterator has passed to an idle compactor. If that is busy, a later scan reports
+// the range again.
 func (source *pebbleSource) reportIfSparse(iterator *pebble.Iterator, start, end []byte) {
 	stats := iterator.Stats()
 	if stats.InternalStats.PointCount <= uint64(2*stats.ForwardStepCount[pebble.InterfaceCall]+maxSkippedRecordCount) {

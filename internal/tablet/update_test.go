@@ -74,7 +74,8 @@ func TestTransactionRerunsOnlyIfItsReadsChanged(t *testing.T) {
 			writeKeys(t, leader, "a", "", "d", "", "f", "", "h", "")
 			runCount := 0
 			_, err := Update(t.Context(), leader, RequestID{}, "", func(transaction *Transaction) (bool, error) {
-				if runCount++; runCount == 1 {
+				runCount++
+				if runCount == 1 {
 					applyWrites(t, leader, test.write)
 				}
 				if !isReadOnly {
@@ -82,9 +83,13 @@ func TestTransactionRerunsOnlyIfItsReadsChanged(t *testing.T) {
 				}
 				_, _, firstErr := transaction.Get([]byte("a"))
 				_, _, secondErr := transaction.Get([]byte("b"))
-				return true, errors.Join(firstErr, secondErr, transaction.Scan([]byte("c"), []byte("z"), func(key, _ []byte, _ uint64) (bool, error) {
-					return string(key) != "f", nil
-				}))
+				return true, errors.Join(
+					firstErr,
+					secondErr,
+					transaction.Scan([]byte("c"), []byte("z"), func(key, _ []byte, _ uint64) (bool, error) {
+						return string(key) != "f", nil
+					}),
+				)
 			})
 			require.NoError(t, err)
 			require.Equal(t, test.expectedRunCount, runCount, "%s, isReadOnly=%v", name, isReadOnly)
@@ -174,11 +179,17 @@ func TestConcurrentIncrementsAreSerializable(t *testing.T) {
 		group.Go(func() error {
 			for range incrementCount {
 				// Half of the workers take the lock, so that both ways of waiting meet.
-				count, err := Update(t.Context(), leader, RequestID{}, []string{"", "key"}[worker%2], func(transaction *Transaction) (int64, error) {
-					count, err := readCount(transaction, "key")
-					transaction.Add([]byte("key"), 1)
-					return count, err
-				})
+				count, err := Update(
+					t.Context(),
+					leader,
+					RequestID{},
+					[]string{"", "key"}[worker%2],
+					func(transaction *Transaction) (int64, error) {
+						count, err := readCount(transaction, "key")
+						transaction.Add([]byte("key"), 1)
+						return count, err
+					},
+				)
 				if err != nil {
 					return err
 				}

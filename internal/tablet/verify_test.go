@@ -46,16 +46,19 @@ func writeSequence(t *testing.T, onOperation func(disk *vfs.MemFS, syncedKeyCoun
 	const flushedKeyCount = 4
 	var mutex sync.Mutex
 	disk, syncedKeyCount, isCopied := vfs.NewCrashableMem(), 0, make(chan struct{})
-	database, err := openTestDatabase(t, errorfs.Wrap(vfstest.CloneSafeFS{MemFS: disk}, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		mutex.Lock()
-		onOperation(disk, syncedKeyCount)
-		isFlushBlocked := syncedKeyCount > flushedKeyCount
-		mutex.Unlock()
-		if isFlushBlocked && operation.Kind == errorfs.OpCreate && strings.HasSuffix(operation.Path, tableSuffix) {
-			<-isCopied
-		}
-		return nil
-	})))
+	database, err := openTestDatabase(
+		t,
+		errorfs.Wrap(vfstest.CloneSafeFS{MemFS: disk}, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			mutex.Lock()
+			onOperation(disk, syncedKeyCount)
+			isFlushBlocked := syncedKeyCount > flushedKeyCount
+			mutex.Unlock()
+			if isFlushBlocked && operation.Kind == errorfs.OpCreate && strings.HasSuffix(operation.Path, tableSuffix) {
+				<-isCopied
+			}
+			return nil
+		})),
+	)
 	require.NoError(t, err)
 	defer func() {
 		close(isCopied)
@@ -77,7 +80,8 @@ func writeSequence(t *testing.T, onOperation func(disk *vfs.MemFS, syncedKeyCoun
 	return vfstest.CrashClone(disk, vfs.CrashCloneCfg{})
 }
 
-// readSequence returns the error of the open or of a read. Without one, it requires that the keys are a prefix of those written.
+// readSequence returns the error of the open or of a read. Without one, it requires that the keys are a prefix of those
+// written.
 func readSequence(t *testing.T, disk vfs.FS, description string) (keyCount int, err error) {
 	database, err := openTestDatabase(t, disk)
 	if err != nil {
@@ -103,7 +107,9 @@ func listTestFiles(t *testing.T, disk vfs.FS, prefix, suffix string) []string {
 	names, err := disk.List(testDirectory)
 	require.NoError(t, err)
 	slices.Sort(names)
-	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, prefix) || !strings.HasSuffix(name, suffix) })
+	return slices.DeleteFunc(
+		names, func(name string) bool { return !strings.HasPrefix(name, prefix) || !strings.HasSuffix(name, suffix) },
+	)
 }
 
 func readTestFile(t *testing.T, disk vfs.FS, name string) []byte {
@@ -148,7 +154,10 @@ func TestDamagedFileNeverOpensWithAGap(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			isNewestLog := name == slices.Max(listTestFiles(t, disk, "", logSuffix))
 			checkContent := func(description string, content []byte) {
-				if keyCount, err := readSequence(t, replaceTestFile(t, disk, name, content), description); err == nil && !isNewestLog {
+				if keyCount, err := readSequence(
+					t, replaceTestFile(t, disk, name, content), description,
+				); err == nil &&
+					!isNewestLog {
 					require.Equal(t, sequenceKeyCount, keyCount, description)
 				}
 			}
@@ -261,7 +270,9 @@ func TestCrashDuringManifestRotationOpensWithAllSyncedKeys(t *testing.T) {
 	}
 	t.Parallel()
 	var mutex sync.Mutex
-	disk, random, syncedKeyCount, syncedKeyCounts := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 1)), 0, map[*vfs.MemFS]int{}
+	disk, random, syncedKeyCount, syncedKeyCounts := vfs.NewCrashableMem(), rand.New(
+		rand.NewPCG(1, 1),
+	), 0, map[*vfs.MemFS]int{}
 	recordCrashes := func() {
 		for _, percent := range []int{0, 50, 100} {
 			clone := vfstest.CrashClone(disk, vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random})
@@ -300,7 +311,8 @@ func TestCrashDuringManifestRotationOpensWithAllSyncedKeys(t *testing.T) {
 		mutex.Unlock()
 		_, err := database.AsyncFlush()
 		require.NoError(t, err)
-		if <-isRotating; count == 3 {
+		<-isRotating
+		if count == 3 {
 			close(hasNewLog)
 		}
 	}
@@ -379,7 +391,10 @@ func TestHostStopsWithoutItsDirectoryOrManifest(t *testing.T) {
 			c.restartInDirectory(c.nodes[0])
 			c.incrementRange("key", 3, 4)
 			host := c.nodes[0].host
-			require.NoError(t, damageDirectory(host.options.Directory, findNewestFile(t, host.options.Directory, manifestPrefix+"*")))
+			require.NoError(
+				t,
+				damageDirectory(host.options.Directory, findNewestFile(t, host.options.Directory, manifestPrefix+"*")),
+			)
 			ctx, cancel := context.WithTimeout(host.ctx, waitTimeout)
 			defer cancel()
 			_, err := incrementMethod.Call(ctx, c.router, testTablet, "key")

@@ -69,7 +69,10 @@ func (call *Call) startTimer(delay, timeout, delayFactor time.Duration) {
 		nextTimeout := call.firstIdleTimeout
 		if call.FrameCount.Swap(0) == 0 && !call.hasResult.Load() {
 			nextTimeout = min(max(2*timeout, call.firstIdleTimeout), maxIdleCallTimeout)
-			if class := qos.GetClass(call.ctx); timeout == maxIdleCallTimeout && class != qos.ClassControl && class != qos.ClassClient {
+			if class := qos.GetClass(
+				call.ctx,
+			); timeout == maxIdleCallTimeout && class != qos.ClassControl &&
+				class != qos.ClassClient {
 				call.table.stalled.addPeer(call.peer.ID)
 			}
 			// An answer to another call shows that the peer runs, but not that its disk does.
@@ -87,8 +90,8 @@ func (call *Call) startTimer(delay, timeout, delayFactor time.Duration) {
 // Finish records the outcome of the call.
 func (call *Call) Finish(outcome Outcome) {
 	call.hasEnded.Store(true)
-	// A hedge cancels a read before it is late. The transport still receives its answer, so the timer keeps running, and
-	// finds a peer that sends none.
+	// A hedge cancels a read before it is late. The transport still receives its answer, so the timer keeps running,
+	// and finds a peer that sends none.
 	if outcome == Cancelled && qos.GetClass(call.ctx) == qos.ClassClient {
 		return
 	}
@@ -100,7 +103,8 @@ func (call *Call) Finish(outcome Outcome) {
 	call.table.recordOutcome(call.peer, outcome)
 }
 
-// RecordProgress counts a part of an answer as an answer, so that a peer whose transfers are merely long is not unreachable.
+// RecordProgress counts a part of an answer as an answer, so that a peer whose transfers are merely long is not
+// unreachable.
 func (table *Table) RecordProgress(peer topology.Peer) { table.recordOutcome(peer, Answered) }
 
 func (table *Table) recordOutcome(peer topology.Peer, outcome Outcome) {

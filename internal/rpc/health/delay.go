@@ -35,7 +35,9 @@ func (estimate *delayEstimate) addSample(roundTrip time.Duration) {
 }
 
 func (estimate *delayEstimate) getDelayLocked() time.Duration {
-	return time.Duration(float64(estimate.delay) * math.Exp2(-float64(time.Since(estimate.updatedAt))/float64(delayHalfLife)))
+	return time.Duration(
+		float64(estimate.delay) * math.Exp2(-float64(time.Since(estimate.updatedAt))/float64(delayHalfLife)),
+	)
 }
 
 // extendTimeout returns timeout, or factor times the estimate if that is longer.

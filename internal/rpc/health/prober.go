@@ -22,15 +22,15 @@ const (
 	proberLifetime = 30 * time.Second
 	// rackProbeDelay is how long a peer answers nothing before its rack is probed.
 	rackProbeDelay = clock.TickInterval
-	// A peer that has caused a delay stays slow for penaltyFactor times as long. The next request is a trial, and a peer
-	// that fails it gets twice its last penalty.
+	// A peer that has caused a delay stays slow for penaltyFactor times as long. The next request is a trial, and a
+	// peer that fails it gets twice its last penalty.
 	penaltyFactor = 10
 	maxPenalty    = 40 * time.Second
 )
 
 type probeRequest struct {
-	// timeout is the duration of a probe, or of the peer's oldest disk operation, from which the peer is slow. If it is 0,
-	// any answer makes the peer healthy, and the probe has the control class instead of the client class.
+	// timeout is the duration of a probe, or of the peer's oldest disk operation, from which the peer is slow. If it is
+	// 0, any answer makes the peer healthy, and the probe has the control class instead of the client class.
 	timeout time.Duration
 	// mayProbeRack is false in the probes of a rack, so that they cause no further ones.
 	mayProbeRack bool
@@ -49,8 +49,8 @@ type prober struct {
 	// hasEnded is set when the prober leaves the table. It is never cleared.
 	hasEnded bool
 
-	// isAwaitingAnswer is true from the start of a probe until the peer answers or refuses any call. waitDuration is the
-	// part of that time in which this process was not starved, and is 0 otherwise.
+	// isAwaitingAnswer is true from the start of a probe until the peer answers or refuses any call. waitDuration is
+	// the part of that time in which this process was not starved, and is 0 otherwise.
 	isAwaitingAnswer bool
 	waitDuration     time.Duration
 	// isLate is true from the timeout or failure of a probe until another is answered within its timeout.
@@ -67,7 +67,8 @@ type prober struct {
 	roundTrip     time.Duration
 	// probeCount includes a call that has stood in for the first probe.
 	probeCount int
-	// The peer is slow until penaltyEnd, for having caused penaltyDelay. Its trial then lasts as long as the penalty did.
+	// The peer is slow until penaltyEnd, for having caused penaltyDelay. Its trial then lasts as long as the penalty
+	// did.
 	penalty, penaltyDelay time.Duration
 	penaltyEnd            time.Time
 }

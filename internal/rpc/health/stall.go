@@ -10,8 +10,8 @@ import (
 // stallReportInterval limits the reports of one peer, because a call that waits for a low cap looks stalled too.
 const stallReportInterval = 30 * time.Second
 
-// stalledPeers collects the peers of background transfers that have received no frame for long. Such a peer may answer every
-// probe, if only large packets are dropped.
+// stalledPeers collects the peers of background transfers that have received no frame for long. Such a peer may answer
+// every probe, if only large packets are dropped.
 type stalledPeers struct {
 	mutex      sync.Mutex
 	addedAt    map[topology.NodeID]time.Time

@@ -23,7 +23,8 @@ type State uint8
 const (
 	// Healthy means that nothing is known against the peer.
 	Healthy State = iota
-	// Slow means that a probe is late, or that the peer has recently delayed a request. Use an alternative if there is one.
+	// Slow means that a probe is late, or that the peer has recently delayed a request. Use an alternative if there is
+	// one.
 	Slow
 	// Unreachable means that the peer has answered nothing for UnreachableTimeout. Do not wait for it.
 	Unreachable
@@ -57,8 +58,8 @@ const (
 	// UnreachableTimeout is how long a peer may answer nothing. Starvation of this process extends it, and so do late
 	// answers of other peers.
 	UnreachableTimeout = 4 * time.Second
-	// At most proberStartRate probers start per second, after a burst that covers a rack. An overload, in which all calls
-	// are late, thereby adds a bounded number of probes.
+	// At most proberStartRate probers start per second, after a burst that covers a rack. An overload, in which all
+	// calls are late, thereby adds a bounded number of probes.
 	proberStartRate  = 100
 	proberStartBurst = 256
 )
@@ -86,7 +87,12 @@ type Table struct {
 
 // NewTable returns a table in which all peers are healthy.
 func NewTable(probe ProbeFunc) *Table {
-	table := &Table{probe: probe, createdAt: time.Now(), proberStarts: rate.NewLimiter(proberStartRate, proberStartBurst), waiters: map[*waiter]struct{}{}}
+	table := &Table{
+		probe:        probe,
+		createdAt:    time.Now(),
+		proberStarts: rate.NewLimiter(proberStartRate, proberStartBurst),
+		waiters:      map[*waiter]struct{}{},
+	}
 	table.lifetime, table.cancel = context.WithCancel(context.Background())
 	return table
 }
@@ -112,8 +118,9 @@ func (table *Table) GetState(peer topology.Peer) State {
 	return running.getState()
 }
 
-// IsCauseOfDelay reports whether the evidence against a peer is more than a late probe, which a burst on this process's own
-// link explains too. The peer has failed a request or reported a slow disk, or has answered nothing for much longer than others take.
+// IsCauseOfDelay reports whether the evidence against a peer is more than a late probe, which a burst on this process's
+// own link explains too. The peer has failed a request or reported a slow disk, or has answered nothing for much longer
+// than others take.
 func (table *Table) IsCauseOfDelay(peer topology.Peer) bool {
 	running := table.findProber(peer)
 	if running == nil {
@@ -184,7 +191,9 @@ func (table *Table) ReportLate(ctx context.Context, peer topology.Peer, timeout 
 
 // RunAsProbe is RunWhileReachable for a call whose handler answers at once. That call replaces the first probe.
 // A peer whose previous such call took a long lastRoundTrip is overloaded, and gets more time.
-func (table *Table) RunAsProbe(ctx context.Context, peer topology.Peer, lastRoundTrip time.Duration, call func(context.Context) error) error {
+func (table *Table) RunAsProbe(
+	ctx context.Context, peer topology.Peer, lastRoundTrip time.Duration, call func(context.Context) error,
+) error {
 	startedAt, wasHealthy := time.Now(), table.GetState(peer) == Healthy
 	defer clock.AfterRunningFor(lateCallTimeout, func() {
 		table.updateProber(peer, func(running *prober) { running.awaitAnswerSince(startedAt, lastRoundTrip) })

@@ -279,7 +279,10 @@ func TestPeerThatWasAnsweringLateGetsMoreTime(t *testing.T) {
 		runWithNetwork(t, func(t *testing.T, network *testNetwork) {
 			const delay = 2 * UnreachableTimeout
 			network.setBehavior(1, peerBehavior{delay: delay})
-			err := network.RunAsProbe(t.Context(), topology.Peer{ID: 1}, lastRoundTrip, func(ctx context.Context) error { return clock.Sleep(ctx, delay) })
+			err := network.RunAsProbe(
+				t.Context(), topology.Peer{ID: 1}, lastRoundTrip,
+				func(ctx context.Context) error { return clock.Sleep(ctx, delay) },
+			)
 			require.Equal(t, isAnswered, err == nil, err)
 		})
 	}

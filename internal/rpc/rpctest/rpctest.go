@@ -40,7 +40,10 @@ func StartEndpoint(t testing.TB, credentials *rpc.Credentials, peer topology.Pee
 	peer.Address = listener.Addr().String()
 	meter := &rpc.Meter{}
 	endpoint := &Endpoint{
-		Peer: peer, Meter: meter, Server: rpc.NewServer(peer.ID, credentials, meter), Client: rpc.NewClient(credentials, meter),
+		Peer:   peer,
+		Meter:  meter,
+		Server: rpc.NewServer(peer.ID, credentials, meter),
+		Client: rpc.NewClient(credentials, meter),
 	}
 	go func() { _ = endpoint.Server.Serve(listener) }()
 	t.Cleanup(endpoint.Close)

@@ -33,7 +33,11 @@ type prefixChecksum struct {
 
 // Write extends the prefix by data.
 func (checksum *prefixChecksum) Write(data []byte) (int, error) {
-	checksum.byteCount, checksum.crc = checksum.byteCount+int64(len(data)), crc32.Update(checksum.crc, castagnoliTable, data)
+	checksum.byteCount, checksum.crc = checksum.byteCount+int64(
+		len(data),
+	), crc32.Update(
+		checksum.crc, castagnoliTable, data,
+	)
 	return len(data), nil
 }
 
@@ -53,7 +57,8 @@ func parseChecksumName(name string) (checksum prefixChecksum, isChecksum bool) {
 }
 
 // ChecksumFS stores the checksum of a manifest after each sync, and that of a write-ahead log when it is closed.
-// Either is durable before Pebble writes anything that depends on those bytes, which lets VerifyFiles tell corruption from a torn tail.
+// Either is durable before Pebble writes anything that depends on those bytes, which lets VerifyFiles tell corruption
+// from a torn tail.
 type ChecksumFS struct {
 	*RetryingFS
 	directory string
@@ -83,8 +88,8 @@ func (fileSystem *ChecksumFS) Create(path string, category vfs.DiskWriteCategory
 	return fileSystem.wrapFile(file, fileSystem.PathBase(path)), nil
 }
 
-// moveMarker creates the manifest marker path by renaming the previous one, so that no crash leaves both. Pebble only closes
-// the returned file, and accepts that the previous marker is gone.
+// moveMarker creates the manifest marker path by renaming the previous one, so that no crash leaves both. Pebble only
+// closes the returned file, and accepts that the previous marker is gone.
 func (fileSystem *ChecksumFS) moveMarker(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	names, err := fileSystem.List(fileSystem.directory)
 	if err != nil {
@@ -135,7 +140,12 @@ func (fileSystem *ChecksumFS) wrapFile(file vfs.File, name string) vfs.File {
 func (fileSystem *ChecksumFS) newChecksumFile(file vfs.File, name string) *checksumFile {
 	status, err := file.Stat()
 	fileSystem.stopOnError(err)
-	return &checksumFile{File: file, fileSystem: fileSystem, checksum: prefixChecksum{fileName: name}, identity: fileIdentity{fileSystem.getPath(name), status}}
+	return &checksumFile{
+		File:       file,
+		fileSystem: fileSystem,
+		checksum:   prefixChecksum{fileName: name},
+		identity:   fileIdentity{fileSystem.getPath(name), status},
+	}
 }
 
 // storeChecksum does not sync the directory.

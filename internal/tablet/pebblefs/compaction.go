@@ -29,7 +29,10 @@ func (file *compactionFile) Write(data []byte) (int, error) {
 	file.uncheckedBytes += len(data)
 	marginBytes := CompactionMarginBytes - file.fileSystem.usableMarginBytes.Load()
 	if marginBytes > 0 && file.uncheckedBytes >= spaceCheckIntervalBytes {
-		if usage, err := file.fileSystem.GetDiskUsage(file.directory); err == nil && usage.AvailBytes < marginBytes+uint64(len(data)) {
+		if usage, err := file.fileSystem.GetDiskUsage(
+			file.directory,
+		); err == nil &&
+			usage.AvailBytes < marginBytes+uint64(len(data)) {
 			return 0, ErrCompactionTooLarge
 		}
 		file.uncheckedBytes = 0
@@ -43,7 +46,12 @@ func (fileSystem *RetryingFS) createCompactionFile(name string) (vfs.File, error
 		return nil, err
 	}
 	// The first write is checked too.
-	return &compactionFile{File: file, fileSystem: fileSystem, directory: fileSystem.PathDir(name), uncheckedBytes: spaceCheckIntervalBytes}, nil
+	return &compactionFile{
+		File:           file,
+		fileSystem:     fileSystem,
+		directory:      fileSystem.PathDir(name),
+		uncheckedBytes: spaceCheckIntervalBytes,
+	}, nil
 }
 
 // LendMargin lets compactions leave only marginBytes free, until restore is called.

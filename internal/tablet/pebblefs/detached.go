@@ -9,7 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// An open file is detached once its path no longer leads to what was written to it. Its syncs still succeed, and a restart does not read it.
+// An open file is detached once its path no longer leads to what was written to it. Its syncs still succeed, and a
+// restart does not read it.
 
 // fileIdentity is the path and the initial status of a file that is open for writing.
 type fileIdentity struct {
@@ -34,9 +35,11 @@ func (fileSystem *ChecksumFS) isDetached(file fileIdentity, minSize int64) bool 
 	return !isSameInode(status, file.status) || status.Size() < minSize
 }
 
-// checkManifestPath stops the host if the manifest is detached, as it is after the directory has been moved. No later write could be read again.
+// checkManifestPath stops the host if the manifest is detached, as it is after the directory has been moved. No later
+// write could be read again.
 func (fileSystem *ChecksumFS) checkManifestPath() {
-	if manifest := fileSystem.manifest.Load(); manifest != nil && fileSystem.isDetached(*manifest, 0) && fileSystem.manifest.Load() == manifest {
+	if manifest := fileSystem.manifest.Load(); manifest != nil && fileSystem.isDetached(*manifest, 0) &&
+		fileSystem.manifest.Load() == manifest {
 		fileSystem.stopOnError(fmt.Errorf("%s or its directory has been removed, renamed or replaced", manifest.path))
 	}
 }
@@ -50,7 +53,8 @@ func (file logFile) checkPath() {
 // checkClosedLogs ignores a log that Pebble has removed or reused meanwhile.
 func (fileSystem *ChecksumFS) checkClosedLogs() {
 	for name, value := range fileSystem.closedLogs.Range {
-		if file := value.(logFile); fileSystem.isDetached(file.identity, file.checksum.byteCount) && fileSystem.closedLogs.CompareAndDelete(name, file) {
+		if file := value.(logFile); fileSystem.isDetached(file.identity, file.checksum.byteCount) &&
+			fileSystem.closedLogs.CompareAndDelete(name, file) {
 			fileSystem.hasDetachedLog.Store(true)
 		}
 	}

@@ -73,7 +73,8 @@ func NewRetryingFS(ctx context.Context, base vfs.FS, fail func(error), releaseSp
 // StartServing follows the opening of the database, during which every error is fatal.
 func (fileSystem *RetryingFS) StartServing() { fileSystem.isServing.Store(true) }
 
-// HandleBackgroundError fails a host that is closing, because writers that wait for a flush would block Close for as long as Pebble retries it.
+// HandleBackgroundError fails a host that is closing, because writers that wait for a flush would block Close for as
+// long as Pebble retries it.
 func (fileSystem *RetryingFS) HandleBackgroundError(err error) {
 	fileSystem.needsBackoff.Store(true)
 	if errors.Is(err, syscall.EDQUOT) {
@@ -144,14 +145,17 @@ func (fileSystem *RetryingFS) Create(name string, category vfs.DiskWriteCategory
 	return fileSystem.openForWriting(name, func() (vfs.File, error) { return fileSystem.FS.Create(name, category) })
 }
 
-// ReuseForWrite renames in a step of its own, so that a retry of the open finds the file. oldName is obsolete, so it may be missing.
+// ReuseForWrite renames in a step of its own, so that a retry of the open finds the file. oldName is obsolete, so it
+// may be missing.
 func (fileSystem *RetryingFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	err := fileSystem.Rename(oldName, newName)
 	if errors.Is(err, fs.ErrNotExist) {
 		return fileSystem.Create(newName, category)
 	}
 	fileSystem.stopOnError(err)
-	return fileSystem.openForWriting(newName, func() (vfs.File, error) { return fileSystem.FS.ReuseForWrite(newName, newName, category) })
+	return fileSystem.openForWriting(
+		newName, func() (vfs.File, error) { return fileSystem.FS.ReuseForWrite(newName, newName, category) },
+	)
 }
 
 func (fileSystem *RetryingFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {

@@ -38,13 +38,18 @@ func (fileSystem *ChecksumFS) VerifyFiles() error {
 	case err != nil:
 		return err
 	case manifestName == "" && slices.ContainsFunc(names, isDataFile):
-		return errkind.Corrupt.Errorf("the database has tables or write-ahead logs, but no file marker.%s.*", manifestMarkerName)
+		return errkind.Corrupt.Errorf(
+			"the database has tables or write-ahead logs, but no file marker.%s.*", manifestMarkerName,
+		)
 	case manifestName == "":
 		return fileSystem.verifyChecksums(names, func(string) bool { return false })
 	case !slices.Contains(names, manifestName):
 		return errkind.Corrupt.Errorf("%s is missing", manifestName)
 	case hasForeignMarker(names, manifestName):
-		return errkind.Corrupt.Errorf("there are several files marker.%s.*, so one copy of the database was written over another", manifestMarkerName)
+		return errkind.Corrupt.Errorf(
+			"there are several files marker.%s.*, so one copy of the database was written over another",
+			manifestMarkerName,
+		)
 	}
 	minLogNumber, hasInvalidRecord, err := fileSystem.scanManifest(manifestName)
 	if err != nil {
@@ -55,7 +60,9 @@ func (fileSystem *ChecksumFS) VerifyFiles() error {
 		return name == manifestName || isLog && logNumber >= minLogNumber
 	})
 	if _, hasChecksum := fileSystem.checksumNames.Load(manifestName); err == nil && hasInvalidRecord && !hasChecksum {
-		return errkind.Corrupt.Errorf("%s has an invalid record, and no checksum file shows that the record was never synced", manifestName)
+		return errkind.Corrupt.Errorf(
+			"%s has an invalid record, and no checksum file shows that the record was never synced", manifestName,
+		)
 	}
 	return err
 }
@@ -68,8 +75,8 @@ func isManifestMarker(name string) bool {
 	return strings.HasPrefix(name, "marker."+manifestMarkerName+".")
 }
 
-// hasForeignMarker reports whether names has a second marker, and a log after the manifest that may belong to that marker's copy.
-// A second marker alone is what a crash could leave before disk format 3, which added moveMarker.
+// hasForeignMarker reports whether names has a second marker, and a log after the manifest that may belong to that
+// marker's copy. A second marker alone is what a crash could leave before disk format 3, which added moveMarker.
 func hasForeignMarker(names []string, manifestName string) bool {
 	manifestNumber, _ := strconv.ParseUint(strings.TrimPrefix(manifestName, manifestPrefix), 10, 64)
 	markerCount, hasLaterLog := 0, false
@@ -119,14 +126,20 @@ func (fileSystem *ChecksumFS) verifyChecksum(expected prefixChecksum) error {
 	case err != nil:
 		return err
 	case actual.byteCount < expected.byteCount:
-		return errkind.Corrupt.Errorf("%s has %d bytes, but %d were synced", expected.fileName, actual.byteCount, expected.byteCount)
+		return errkind.Corrupt.Errorf(
+			"%s has %d bytes, but %d were synced", expected.fileName, actual.byteCount, expected.byteCount,
+		)
 	case actual.crc != expected.crc:
-		return errkind.Corrupt.Errorf("the %d synced bytes of %s have the checksum %08x, not %08x", expected.byteCount, expected.fileName, actual.crc, expected.crc)
+		return errkind.Corrupt.Errorf(
+			"the %d synced bytes of %s have the checksum %08x, not %08x", expected.byteCount, expected.fileName,
+			actual.crc, expected.crc,
+		)
 	}
 	return nil
 }
 
-// scanManifest reads the records up to the first invalid one, as Pebble does. minLogNumber is that of the oldest log that Pebble replays.
+// scanManifest reads the records up to the first invalid one, as Pebble does. minLogNumber is that of the oldest log
+// that Pebble replays.
 func (fileSystem *ChecksumFS) scanManifest(name string) (minLogNumber wal.NumWAL, hasInvalidRecord bool, err error) {
 	file, err := fileSystem.Open(fileSystem.getPath(name))
 	if err != nil {
@@ -151,7 +164,8 @@ func (fileSystem *ChecksumFS) scanManifest(name string) (minLogNumber wal.NumWAL
 	}
 }
 
-// decodeMinLogNumber returns 0 unless the manifest record edit sets the oldest unflushed log. Pebble exports no decoder.
+// decodeMinLogNumber returns 0 unless the manifest record edit sets the oldest unflushed log. Pebble exports no
+// decoder.
 func decodeMinLogNumber(edit []byte) wal.NumWAL {
 	if len(edit) > 0 && edit[0] == comparerTag {
 		nameLength, byteCount := binary.Uvarint(edit[1:])

@@ -21,9 +21,10 @@ func (router *Router) newDeadline() wire.Deadline {
 // attemptCheckKey is the context key of the function of WithAttemptCheck.
 type attemptCheckKey struct{}
 
-// WithAttemptCheck returns a context whose calls run check before each attempt, after the attempt's deadline has been assigned.
-// A read also runs it before it returns, if the router's time has been found behind meanwhile.
-// An error of check ends the call with that error. An earlier attempt may then have been applied. check must be safe for concurrent use.
+// WithAttemptCheck returns a context whose calls run check before each attempt, after the attempt's deadline has been
+// assigned. A read also runs it before it returns, if the router's time has been found behind meanwhile. An error of
+// check ends the call with that error. An earlier attempt may then have been applied. check must be safe for concurrent
+// use.
 func WithAttemptCheck(ctx context.Context, check func() error) context.Context {
 	return context.WithValue(ctx, attemptCheckKey{}, check)
 }

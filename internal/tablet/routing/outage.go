@@ -26,7 +26,8 @@ type outage struct {
 	duration time.Duration
 	// refusalDuration and noQuorumDuration are those of conditions that still hold.
 	refusalDuration, noQuorumDuration time.Duration
-	// electionDuration is the time during which a quorum has answered. For recoveryDuration of it, they awaited other voters.
+	// electionDuration is the time during which a quorum has answered. For recoveryDuration of it, they awaited other
+	// voters.
 	electionDuration, recoveryDuration time.Duration
 	// cause, unless it is nil, fails the waiting calls. It was last confirmed at confirmedAt.
 	cause       error
@@ -53,7 +54,8 @@ func (r *route) assessOutage() {
 		o.noQuorumDuration += probeInterval
 	}
 	o.refusalDuration += probeInterval
-	if len(refusing) == 0 || r.membership.HasQuorum(func(id topology.NodeID) bool { return !slices.Contains(refusing, id) }) {
+	if len(refusing) == 0 ||
+		r.membership.HasQuorum(func(id topology.NodeID) bool { return !slices.Contains(refusing, id) }) {
 		o.refusalDuration = 0
 	}
 	awaited, recordFailure := r.listAwaitedAddresses(answering), r.findRecordFailure(answering)
@@ -78,7 +80,10 @@ func (r *route) assessOutage() {
 			"start those servers, or run `restripe node declare-lost %s --risk-losing-writes`",
 			len(answering), memberCount, strings.Join(awaited, ", "), strings.Join(awaited, " "))
 	case o.electionDuration > noElectionTimeout:
-		o.cause = fmt.Errorf("%d of its %d members answer, but they have elected none in %v", len(answering), memberCount, noElectionTimeout)
+		o.cause = fmt.Errorf(
+			"%d of its %d members answer, but they have elected none in %v", len(answering), memberCount,
+			noElectionTimeout,
+		)
 	default:
 		o.cause = nil
 		return
@@ -100,7 +105,8 @@ func (r *route) classifyMembers() (answering, refusing []topology.NodeID) {
 	return answering, refusing
 }
 
-// joinAbsentAddresses lists the members that are not in answering. If the root has no quorum, nothing else can name them.
+// joinAbsentAddresses lists the members that are not in answering. If the root has no quorum, nothing else can name
+// them.
 func (r *route) joinAbsentAddresses(answering []topology.NodeID) string {
 	var addresses []string
 	for _, member := range r.membership.Peers {

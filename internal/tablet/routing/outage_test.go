@@ -24,7 +24,11 @@ func newProbedRoute(states ...probeState) *route {
 		peer := topology.Peer{ID: topology.NodeID(index + 1)}
 		r.probes[path{node: peer}] = &state
 		if index < 7 {
-			r.membership.Peers, r.membership.Voters = append(r.membership.Peers, peer), append(r.membership.Voters, uint64(peer.ID))
+			r.membership.Peers, r.membership.Voters = append(
+				r.membership.Peers, peer,
+			), append(
+				r.membership.Voters, uint64(peer.ID),
+			)
 		}
 	}
 	return r
@@ -58,7 +62,9 @@ func TestOutageIsReportedAsSoonAsItsEvidenceAllows(t *testing.T) {
 }
 
 func TestReportedOutageHoldsOnlyUntilAQuorumAnswers(t *testing.T) {
-	r := newProbedRoute(pausedMember, pausedMember, pausedMember, pausedMember, answeringMember, answeringMember, answeringMember)
+	r := newProbedRoute(
+		pausedMember, pausedMember, pausedMember, pausedMember, answeringMember, answeringMember, answeringMember,
+	)
 	measureOutageDelay(r)
 	r.outage.resumeProbing()
 	require.Equal(t, probeInterval, measureOutageDelay(r))
@@ -67,7 +73,15 @@ func TestReportedOutageHoldsOnlyUntilAQuorumAnswers(t *testing.T) {
 }
 
 func TestOutageNamesTheVotersThatARecoveryAwaits(t *testing.T) {
-	states := []probeState{refusingMember, pausedMember, answeringMember, answeringMember, answeringMember, answeringMember, answeringMember}
+	states := []probeState{
+		refusingMember,
+		pausedMember,
+		answeringMember,
+		answeringMember,
+		answeringMember,
+		answeringMember,
+		answeringMember,
+	}
 	// Member 3 answers the router, so its absence from this older reply is over.
 	states[4].absentVoters = []topology.Peer{{ID: 2, Address: "b:1"}, {ID: 1, Address: "a:1"}, {ID: 3, Address: "c:1"}}
 	r := newProbedRoute(states...)

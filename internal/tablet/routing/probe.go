@@ -53,7 +53,8 @@ type probeState struct {
 	result probeResult
 	// unansweredDuration is the probing time since the path last gave a reply or an error.
 	unansweredDuration time.Duration
-	// quickProbeAt follows the last probe by a multiple of its round trip, so that a loaded machine gets few quick probes.
+	// quickProbeAt follows the last probe by a multiple of its round trip, so that a loaded machine gets few quick
+	// probes.
 	quickProbeAt time.Time
 	// absentVoters are those for which the node's recovery was waiting at its last reply.
 	absentVoters []topology.Peer
@@ -202,7 +203,8 @@ func (r *route) advanceTimeouts() {
 
 func (r *route) isFailing(p path, delay time.Duration) bool {
 	state := r.probes[p]
-	return state != nil && (state.result == resultRefused || state.result == resultFailed || state.unansweredDuration >= delay)
+	return state != nil &&
+		(state.result == resultRefused || state.result == resultFailed || state.unansweredDuration >= delay)
 }
 
 // startProbe keeps at most one probe in flight on each path.

@@ -27,13 +27,18 @@ func TestSlowLeaderCostsTwoProbesPerRound(t *testing.T) {
 	var members []topology.Peer
 	var router *Router
 	for index := range memberCount {
-		endpoint := startScriptedMember(t, credentials, topology.NodeID(index+1), func(context.Context, wire.CallRequest) wire.CallReply {
-			probeCounts[index].Add(1)
-			if index > 0 {
-				return wire.CallReply{Membership: replica.Membership{Index: 1}}
-			}
-			return wire.CallReply{IsLeader: true, Leader: topology.Peer{ID: 1}}
-		})
+		endpoint := startScriptedMember(
+			t,
+			credentials,
+			topology.NodeID(index+1),
+			func(context.Context, wire.CallRequest) wire.CallReply {
+				probeCounts[index].Add(1)
+				if index > 0 {
+					return wire.CallReply{Membership: replica.Membership{Index: 1}}
+				}
+				return wire.CallReply{IsLeader: true, Leader: topology.Peer{ID: 1}}
+			},
+		)
 		members, router = append(members, endpoint.Peer), NewRouter(endpoint.Client, nil)
 	}
 	r := router.getRoute(testTablet)
@@ -106,8 +111,14 @@ func (delayed *delayedTablet) makeCalls(t *testing.T, callCount int) {
 	}
 }
 
-func (delayed *delayedTablet) answerCall(ctx context.Context, self topology.Peer, members []topology.Peer, request wire.CallRequest) (wire.CallReply, error) {
-	reply, delay := wire.CallReply{Term: 1, Applied: 1, Membership: replica.Membership{Index: 1, Peers: members}}, delayed.leaderDelay.Load()
+func (delayed *delayedTablet) answerCall(
+	ctx context.Context, self topology.Peer, members []topology.Peer, request wire.CallRequest,
+) (wire.CallReply, error) {
+	reply, delay := wire.CallReply{
+		Term:       1,
+		Applied:    1,
+		Membership: replica.Membership{Index: 1, Peers: members},
+	}, delayed.leaderDelay.Load()
 	if self != members[0] {
 		delayed.followerProbeCount.Add(1)
 		delay = delayed.followerDelay.Load()

@@ -88,7 +88,8 @@ func (r *route) waitForTarget(ctx context.Context) (*target, uint64, error) {
 			mayFail = true
 		case <-changed:
 		}
-		if destination, baseIndex, changed = r.getTarget(); destination != nil {
+		destination, baseIndex, changed = r.getTarget()
+		if destination != nil {
 			return destination, baseIndex, nil
 		}
 		if cause := r.getOutageCause(); mayFail && cause != nil {
@@ -101,7 +102,8 @@ func (r *route) waitForTarget(ctx context.Context) (*target, uint64, error) {
 func (r *route) getTarget() (destination *target, baseIndex uint64, changed <-chan struct{}) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if t := r.target; t != nil && t.path.relay != (topology.Peer{}) && r.waiterCount == 0 && time.Since(t.createdAt) > relayLifetime {
+	if t := r.target; t != nil && t.path.relay != (topology.Peer{}) && r.waiterCount == 0 &&
+		time.Since(t.createdAt) > relayLifetime {
 		r.replaceTarget(nil)
 	}
 	if r.target != nil && !r.target.isSuspect {
@@ -137,7 +139,8 @@ func (r *route) getSlowCallDelay() time.Duration {
 	return r.probeRoundTrip.GetTimeout()
 }
 
-// noteCallDuration lets the estimate fall after an overload, when no probes run. A probe would have been no slower than the call.
+// noteCallDuration lets the estimate fall after an overload, when no probes run. A probe would have been no slower than
+// the call.
 func (r *route) noteCallDuration(duration time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

@@ -30,7 +30,8 @@ import (
 const ErrUnknownOutcome errkind.Kind = "unknown outcome"
 
 const (
-	// minSlowCallDelay is how long a call waits for its reply before the members are probed, unless probes have been slow.
+	// minSlowCallDelay is how long a call waits for its reply before the members are probed, unless probes have been
+	// slow.
 	minSlowCallDelay = 150 * time.Millisecond
 	// baseIndexLifetime keeps a new request far above the horizon.
 	baseIndexLifetime = 20 * time.Second
@@ -64,8 +65,8 @@ func NewRouter(client *rpc.Client, listCandidates func(wire.ID) []topology.Peer)
 	}
 }
 
-// SetOutageTimeout makes calls wait for timeout even if their tablet has no quorum. They keep their request IDs, which a
-// retry by the caller cannot. It must precede the first call.
+// SetOutageTimeout makes calls wait for timeout even if their tablet has no quorum. They keep their request IDs, which
+// a retry by the caller cannot. It must precede the first call.
 func (router *Router) SetOutageTimeout(timeout time.Duration) { router.outageTimeout = timeout }
 
 // SetMinRestoreEpoch keeps later calls away from the hosts of earlier epochs, whose groups have the same tablet IDs.
@@ -183,7 +184,9 @@ func (r *route) callLeader(ctx context.Context, method string, body []byte) ([]b
 }
 
 // attemptCall has no timeout. It ends when the probes have found a better target, or no leader.
-func (r *route) attemptCall(ctx context.Context, destination *target, request wire.CallRequest) (wire.CallReply, error) {
+func (r *route) attemptCall(
+	ctx context.Context, destination *target, request wire.CallRequest,
+) (wire.CallReply, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(destination.ctx, cancel)()

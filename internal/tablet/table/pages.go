@@ -21,7 +21,8 @@ func ScanPages[Record any](
 
 // ScanPagesFrom is ScanPages from the key start on.
 func ScanPagesFrom[Record any](
-	ctx context.Context, leader *tablet.Leader, records Table[Record], start []byte, visit func([]Row[Record]) (more bool, err error),
+	ctx context.Context, leader *tablet.Leader, records Table[Record], start []byte,
+	visit func([]Row[Record]) (more bool, err error),
 ) error {
 	span := Span{Start: start}
 	for {
@@ -47,7 +48,8 @@ func ExpireRecords[Record any](
 	isExpired func(tablet.Reader, []byte, Record) (bool, error), discard func(*tablet.Transaction, Row[Record]),
 ) error {
 	return ScanPages(ctx, leader, records, func(rows []Row[Record]) (bool, error) {
-		// A repeated run does not read a retained record again, so a client that keeps it active causes at most one more conflict.
+		// A repeated run does not read a retained record again, so a client that keeps it active causes at most one
+		// more conflict.
 		isRetained := make([]bool, len(rows))
 		return true, tablet.UpdateLocally(ctx, leader, "", func(transaction *tablet.Transaction) error {
 			for index, row := range rows {

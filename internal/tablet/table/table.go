@@ -84,12 +84,16 @@ func (table Table[Record]) Scan(reader tablet.Reader, span Span, visit func(Row[
 }
 
 // ScanRange is Scan over the keys [start, end).
-func (table Table[Record]) ScanRange(reader tablet.Reader, start, end []byte, visit func(Row[Record]) (more bool, err error)) error {
+func (table Table[Record]) ScanRange(
+	reader tablet.Reader, start, end []byte, visit func(Row[Record]) (more bool, err error),
+) error {
 	return scanRecords(reader, table.NewKey(start), table.NewKey(end), visit)
 }
 
 // scanRecords takes tablet keys. A nil end means no upper bound.
-func scanRecords[Record any](reader tablet.Reader, start, end []byte, visit func(Row[Record]) (more bool, err error)) error {
+func scanRecords[Record any](
+	reader tablet.Reader, start, end []byte, visit func(Row[Record]) (more bool, err error),
+) error {
 	if end != nil && bytes.Compare(start, end) >= 0 {
 		return nil
 	}

@@ -32,9 +32,15 @@ func TestSpansStayWithinTheirTable(t *testing.T) {
 	leader := tablettest.StartLeader(t)
 	tables := []Table[string]{0xfd, 0xfe, 0xff}
 	runUpdate := func(update func(*tablet.Transaction) error) {
-		_, err := tablet.Update(t.Context(), leader, tablet.RequestID{}, "", func(transaction *tablet.Transaction) (bool, error) {
-			return true, update(transaction)
-		})
+		_, err := tablet.Update(
+			t.Context(),
+			leader,
+			tablet.RequestID{},
+			"",
+			func(transaction *tablet.Transaction) (bool, error) {
+				return true, update(transaction)
+			},
+		)
 		require.NoError(t, err)
 	}
 	listKeys := func(records Table[string], prefix, start string, limit int) (keys []string) {

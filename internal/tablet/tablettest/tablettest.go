@@ -38,7 +38,9 @@ func StartLeaderOnFileSystem(t testing.TB, fileSystem vfs.FS) *tablet.Leader {
 	return leader
 }
 
-func startLeader(t testing.TB, fileSystem vfs.FS, registerHandlers func(*tablet.Host)) (*tablet.Leader, *routing.Router) {
+func startLeader(
+	t testing.TB, fileSystem vfs.FS, registerHandlers func(*tablet.Host),
+) (*tablet.Leader, *routing.Router) {
 	t.Helper()
 	endpoint := rpctest.StartEndpoint(t, rpctest.NewCredentials(t), topology.Peer{ID: 1})
 	leaders := make(chan *tablet.Leader, 1)
@@ -52,7 +54,9 @@ func startLeader(t testing.TB, fileSystem vfs.FS, registerHandlers func(*tablet.
 	require.NoError(t, tablet.Bootstrap(t.Context(), endpoint.Client, 1, []topology.Peer{endpoint.Peer}))
 	select {
 	case leader := <-leaders:
-		return leader, routing.NewRouter(endpoint.Client, func(tablet.ID) []topology.Peer { return []topology.Peer{endpoint.Peer} })
+		return leader, routing.NewRouter(
+			endpoint.Client, func(tablet.ID) []topology.Peer { return []topology.Peer{endpoint.Peer} },
+		)
 	case <-time.After(startTimeout):
 		require.FailNow(t, "the tablet elected no leader", "timeout %v", startTimeout)
 		return nil, nil

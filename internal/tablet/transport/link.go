@@ -141,7 +141,8 @@ func (l *link) takeMessages(maxBytes int) (messages []tabletMessage) {
 		size += l.queue[count].estimateSize()
 	}
 	messages, l.queue = l.queue[:count:count], append([]tabletMessage(nil), l.queue[count:]...)
-	if l.queuedBytes -= size; len(l.queue) > 0 {
+	l.queuedBytes -= size
+	if len(l.queue) > 0 {
 		l.wakeup.NotifyReceiver()
 	}
 	return messages

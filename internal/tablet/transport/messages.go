@@ -43,7 +43,9 @@ func (message tabletMessage) estimateSize() int {
 	return size
 }
 
-func (endpoint *Endpoint) receiveMessages(ctx context.Context, request messagesRequest, payload io.Reader, respond rpc.Responder[struct{}]) error {
+func (endpoint *Endpoint) receiveMessages(
+	ctx context.Context, request messagesRequest, payload io.Reader, respond rpc.Responder[struct{}],
+) error {
 	if err := wire.CheckFormat(request.Format); err != nil {
 		return err
 	}
@@ -66,7 +68,9 @@ func (endpoint *Endpoint) receiveMessages(ctx context.Context, request messagesR
 			return respond(struct{}{}, nil)
 		}
 		if !endpoint.senders.isAdmitted(request.From) {
-			return errkind.Conflict.Errorf("node %s now sends from another address than %s", request.From.ID, request.From.Address)
+			return errkind.Conflict.Errorf(
+				"node %s now sends from another address than %s", request.From.ID, request.From.Address,
+			)
 		}
 		reported, messages, err := decodeMessages(frame)
 		if err != nil {
@@ -76,7 +80,9 @@ func (endpoint *Endpoint) receiveMessages(ctx context.Context, request messagesR
 			if request.RestoreEpoch > epoch {
 				endpoint.answerPollsOfLaterEpoch(request, messages)
 			}
-			return errkind.Conflict.Errorf("the sender is in restore epoch %d, and this node in epoch %d", request.RestoreEpoch, epoch)
+			return errkind.Conflict.Errorf(
+				"the sender is in restore epoch %d, and this node in epoch %d", request.RestoreEpoch, epoch,
+			)
 		}
 		receipts.noteReceivedFrame(request.Link, reported)
 		for _, message := range messages {
@@ -87,12 +93,15 @@ func (endpoint *Endpoint) receiveMessages(ctx context.Context, request messagesR
 	}
 }
 
-// answerPollsOfLaterEpoch says that the host has no data of the sender's restore epoch. A host that has lost its directory
-// learns that epoch only from the root, whose recovery may be waiting for this answer.
+// answerPollsOfLaterEpoch says that the host has no data of the sender's restore epoch. A host that has lost its
+// directory learns that epoch only from the root, whose recovery may be waiting for this answer.
 func (endpoint *Endpoint) answerPollsOfLaterEpoch(request messagesRequest, messages []tabletMessage) {
 	for _, message := range messages {
 		if message.Message.Poll != nil {
-			reply := tabletMessage{Tablet: message.Tablet, Message: replica.AnswerPollAsEmpty(message.Message, replica.Membership{})}
+			reply := tabletMessage{
+				Tablet:  message.Tablet,
+				Message: replica.AnswerPollAsEmpty(message.Message, replica.Membership{}),
+			}
 			endpoint.getLink(linkKey{peer: request.From, minRestoreEpoch: request.RestoreEpoch}).addMessage(reply, false)
 		}
 	}

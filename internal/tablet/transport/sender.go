@@ -13,9 +13,10 @@ import (
 	"restripe/internal/rpc"
 )
 
-// A server on a copy of a member's directory has that member's ID. If both took part in Raft, one would be credited with the
-// entries and votes of the other. So a host takes the messages of an ID from one address, until the server there has stopped.
-// If that server was only paused or cut off, it lacks what its successor has acknowledged, and must restart in order to recover.
+// A server on a copy of a member's directory has that member's ID. If both took part in Raft, one would be credited
+// with the entries and votes of the other. So a host takes the messages of an ID from one address, until the server
+// there has stopped. If that server was only paused or cut off, it lacks what its successor has acknowledged, and must
+// restart in order to recover.
 
 const (
 	addressCallTimeout = time.Second
@@ -35,7 +36,8 @@ type incarnation uint64
 type senderTable struct {
 	// addresses maps a topology.NodeID to its admitted address.
 	addresses sync.Map
-	// unresponsiveSince maps a topology.Peer that blocks another's admission to the time.Time of its first unanswered call.
+	// unresponsiveSince maps a topology.Peer that blocks another's admission to the time.Time of its first unanswered
+	// call.
 	unresponsiveSince sync.Map
 	// incarnations maps a topology.Peer to the incarnation that has last sent from it.
 	incarnations sync.Map
@@ -52,10 +54,14 @@ func (endpoint *Endpoint) receiveAddressRequest(context.Context, struct{}) (stri
 	return endpoint.options.Self.Address, nil
 }
 
-// admitSender fails if a server with the ID of sender may be running at another address, or has done so since senderIncarnation began.
+// admitSender fails if a server with the ID of sender may be running at another address, or has done so since
+// senderIncarnation began.
 func (endpoint *Endpoint) admitSender(ctx context.Context, sender topology.Peer, senderIncarnation incarnation) error {
 	if _, isReplaced := endpoint.senders.replaced.Load(senderIncarnation); isReplaced {
-		return errSenderReplaced.Errorf("a server on a copy of this directory has acted as node %s since this one started: start only one of them", sender.ID)
+		return errSenderReplaced.Errorf(
+			"a server on a copy of this directory has acted as node %s since this one started: start only one of them",
+			sender.ID,
+		)
 	}
 	endpoint.senders.incarnations.Store(sender, senderIncarnation)
 	endpoint.senders.unresponsiveSince.Delete(sender)
@@ -69,8 +75,11 @@ func (endpoint *Endpoint) admitSender(ctx context.Context, sender topology.Peer,
 		others = []string{admitted.(string)}
 	}
 	for _, address := range others {
-		if address != sender.Address && !endpoint.mayReplaceSender(ctx, topology.Peer{ID: sender.ID, Address: address}, sender, isRecorded) {
-			return errkind.Conflict.Errorf("node %s may still run at %s, so its messages from %s are refused", sender.ID, address, sender.Address)
+		if address != sender.Address &&
+			!endpoint.mayReplaceSender(ctx, topology.Peer{ID: sender.ID, Address: address}, sender, isRecorded) {
+			return errkind.Conflict.Errorf(
+				"node %s may still run at %s, so its messages from %s are refused", sender.ID, address, sender.Address,
+			)
 		}
 	}
 	// If a concurrent call has admitted another address, the check of each frame refuses this one.

@@ -36,7 +36,8 @@ func (endpoint *Endpoint) runLink(key linkKey, l *link) {
 	close(previous.done)
 	for isStale := false; ; {
 		if !isStale && !l.waitForMessage(endpoint.ctx, streamIdleTimeout) {
-			if previous.endBody(); !l.waitForMessage(endpoint.ctx, linkIdleTimeout) {
+			previous.endBody()
+			if !l.waitForMessage(endpoint.ctx, linkIdleTimeout) {
 				return
 			}
 		}
@@ -71,8 +72,14 @@ func (s *stream) waitForExpiry(interruption wakeup.Signal) (isStale bool) {
 
 func (endpoint *Endpoint) newMessagesRequest(key linkKey) messagesRequest {
 	return messagesRequest{
-		Format: wire.Format, From: endpoint.options.Self, Incarnation: endpoint.incarnation, Link: key.kind,
-		RestoreEpoch: max(key.minRestoreEpoch, endpoint.options.GetRestoreEpoch()), IsLowOnSpace: endpoint.options.IsLowOnSpace(),
+		Format:      wire.Format,
+		From:        endpoint.options.Self,
+		Incarnation: endpoint.incarnation,
+		Link:        key.kind,
+		RestoreEpoch: max(
+			key.minRestoreEpoch, endpoint.options.GetRestoreEpoch(),
+		),
+		IsLowOnSpace: endpoint.options.IsLowOnSpace(),
 	}
 }
 

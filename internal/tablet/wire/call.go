@@ -35,7 +35,8 @@ type CallRequest struct {
 	CallerClock WallClock `cbor:"16,keyasint,omitzero"`
 	// MinRestoreEpoch makes a host of an earlier epoch reply as one without the replica.
 	MinRestoreEpoch uint32 `cbor:"24,keyasint,omitempty"`
-	// MaxRestoreEpoch, unless it is nil, makes a replica of a later epoch refuse the Method. Probes still find its leader.
+	// MaxRestoreEpoch, unless it is nil, makes a replica of a later epoch refuse the Method. Probes still find its
+	// leader.
 	MaxRestoreEpoch *uint32 `cbor:"25,keyasint,omitempty"`
 	// Deadline applies to this attempt only.
 	Deadline Deadline `cbor:"23,keyasint,omitempty"`
@@ -74,7 +75,8 @@ type CallReply struct {
 	IsLeader   bool               `cbor:"6,keyasint,omitempty"`
 	Leader     topology.Peer      `cbor:"7,keyasint,omitzero"`
 	Membership replica.Membership `cbor:"8,keyasint,omitzero"`
-	// RecordedMembership is set if it is newer than the node's replica, if any. It leads routers away from former members.
+	// RecordedMembership is set if it is newer than the node's replica, if any. It leads routers away from former
+	// members.
 	RecordedMembership replica.Membership `cbor:"20,keyasint,omitzero"`
 	// AbsentVoters are those for which the replica's recovery is waiting.
 	AbsentVoters []topology.Peer `cbor:"21,keyasint,omitempty"`
