@@ -20,7 +20,7 @@ STORAGE_STATES = {
 }
 IDLE_STATE = "no job"
 # The goroutines of a metadata server that work on one volume or row, and the first pattern that says on what.
-WORKER_PATTERN = r"\.runWorker|\.moveRow|\.admitMove|\.freeGarbage"
+WORKER_PATTERN = r"\.runWorker|\.moveRow|\.admitMove"
 WORKER_STATES = {
     "control budget": r"ControlBudget\)\.WaitForTurn",
     "step pacing": r"(fanOutPacer|buildRamp)\)\.waitForTurn",
@@ -235,10 +235,12 @@ class Breakdown:
     def __init__(self, site, documents, phases):
         self.site = site
         self.storage, self.metadata, self.gateways = (
-            [MachineSeries(documents[entry["name"]]) for entry in site.list_machines(role) if entry["name"] in documents]
+            [MachineSeries(documents[entry["name"]]) for entry in site.list_machines(role)
+             if entry["name"] in documents]
             for role in ("storage", "metadata", "gateway"))
         self.lost_names = {entry["name"] for entry in site.machines if entry["rack"] == site.lost_rack}
-        self.baseline = next((phase["start_time"], phase["end_time"]) for phase in phases if phase["name"] == "baseline")
+        self.baseline = next((phase["start_time"], phase["end_time"]) for phase in phases
+                             if phase["name"] == "baseline")
         self.works = [Work(self, phase, traffic_class) for phase in phases
                       if phase["name"] not in ("baseline", "packing") and "error" not in phase
                       for traffic_class in TRAFFIC_CLASSES.get(phase["name"], ["conversion"])]

@@ -36,7 +36,7 @@ def read_latencies(machine):
 
 
 def scan_logs(machine):
-    """Returns the changes of leader, the volume steps, the count of each warning and error, and a sample of the lines."""
+    """Returns the changes of leader, the volume steps, the counts of warnings and errors, and some of the lines."""
     volume_steps, minute_counts = [], collections.Counter()
     leader_events, problem_counts, lines = [], collections.Counter(), []
     for path in sorted((machine.data_directory / "logs").iterdir()):

@@ -126,9 +126,10 @@ class Report:
                          format_values(entry.get_percentile(99) for entry in latencies["get"]),
                          *(format_percentiles(latencies[operation]) for operation in ("get", "list", "put")),
                          *(f"{get_mean(shares):.0%}, {max(shares):.0%}" for shares in (
-                             [machine.get_cpu_share(start, end) for machine in machines]
+                             [machine.get_cpu_share(start, end) + machine.get_steal_share(start, end)
+                              for machine in machines]
                              for machines in (breakdown.gateways, breakdown.metadata, breakdown.storage)))])
-        print_table("Rising load: p50 and p99 in ms, and CPU of the mean and the busiest machine",
+        print_table("Rising load: p50 and p99 in ms, and busy or stolen CPU of the mean and the busiest machine",
                     ["Level", "Answered per second", "Refused", "Wrong", "GET p99 by gateway", "GET", "LIST", "PUT",
                      "Gateway CPU", "Metadata CPU", "Storage CPU"], rows)
 

@@ -281,7 +281,7 @@ def parse_options():
     add_step("show", show_latencies).add_argument("seconds", type=float, help="age of the oldest request")
     add_step("pause-rack", schedule_pause).add_argument("seconds", type=float, help="delay of the pause")
     add_step("finish", finish_run)
-    add_step("overload", raise_load).add_argument("factors", nargs="+", type=float, help="multiples of the clients' rate")
+    add_step("overload", raise_load).add_argument("factors", nargs="+", type=float, help="multiples of the rate")
     add_step("collect", collect_records).add_argument("output_directory", type=resolve_path)
     add_step("stop", stop_machine)
     worker = add_step("worker", run_worker)

@@ -19,7 +19,8 @@ HEADER = ["Phase", "Reads", "Mean ms", "Queue, metadata, storage, client", "Mean
 def read_slow_requests(machine, start_time):
     """Returns the slowest requests that a gateway has logged from start_time to the step finish."""
     requests = []
-    end_time = min((step["time"] for step in machine.read_records("steps") if step["name"] == "finish"), default=math.inf)
+    end_time = min((step["time"] for step in machine.read_records("steps") if step["name"] == "finish"),
+                   default=math.inf)
     for path in machine.data_directory.rglob("access*.jsonl") if machine.role == "gateway" else []:
         for entry in map(json.loads, read_complete_lines(path)):
             if entry["duration_us"] < MIN_DURATION_US or entry.get("sent_bytes", 0) > MAX_READ_BYTES:
@@ -40,5 +41,6 @@ def describe_slowest_reads(label, requests, read_count):
         return statistics.mean([read[field] for read in reads] or [math.nan])
     machine_counts = collections.Counter(str(read["slowest_node"]).rpartition(":")[0] for read in reads)
     return [label, len(reads), f"{get_mean('duration_us') / 1000:.0f}",
-            ", ".join(f"{get_mean(field) / 1000:.0f}" for field in PHASE_FIELDS), f"{get_mean('sent_bytes') / 1024:.0f}",
+            ", ".join(f"{get_mean(field) / 1000:.0f}" for field in PHASE_FIELDS),
+            f"{get_mean('sent_bytes') / 1024:.0f}",
             ", ".join(f"{name} {count}" for name, count in machine_counts.most_common(4))]
