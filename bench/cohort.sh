@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# The steps of the cohort run in docs/reference/scaling.md. Run each step on the machines that its description names.
+# The steps of the cohort run in journal/scale-figures.md. Run each step on the machines that its description names.
 set -euo pipefail
 
 usage='Usage: cohort.sh STEP ARGUMENTS...

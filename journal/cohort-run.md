@@ -1,6 +1,6 @@
 # The cohort run with the new wave engine
 
-[Scaling](../docs/reference/scaling.md#the-cohort-run) has the set-up. Each figure is from one run. The machines are virtual, and differ between runs except where stated.
+[Scaling](scale-figures.md#the-cohort-run) has the set-up. Each figure is from one run. The machines are virtual, and differ between runs except where stated.
 
 ## Rehearsals on 40 storage machines
 

@@ -1,6 +1,6 @@
 # Metadata at size
 
-`test/scale` runs real servers on synthetic records. The final figures are in `docs/scaling.md`. Unless stated, those below are single runs on 5 cores of
+`test/scale` runs real servers on synthetic records. The final figures are in [another entry](scale-figures.md). Unless stated, those below are single runs on 5 cores of
 a shared AMD EPYC virtual machine, so they show causes and not limits.
 
 ## Making the records

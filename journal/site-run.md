@@ -26,7 +26,7 @@ Does the present engine meet its targets on 3,960 storage nodes with cores of th
 
 ## The first run
 
-67c10fa on 174 machines; [the figures](../docs/reference/scaling.md#the-site-run). Nothing collapsed. The access logs were not fetched, so the analysis has the clients' latencies, each machine's CPU use per second, and one profile per role and phase.
+67c10fa on 174 machines; [the figures](scale-figures.md#the-second-site-run). Nothing collapsed. The access logs were not fetched, so the analysis has the clients' latencies, each machine's CPU use per second, and one profile per role and phase.
 
 A LIST of 10 keys had the p99 of a GET, so the tail is in the metadata. The first guess was the hypervisor, which took 10 to 57% from a quarter of the metadata servers, and the plan was to move leaders off those.
 Windows of 5 s, without the gateways that were themselves starved, refuted it:

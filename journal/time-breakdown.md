@@ -70,9 +70,24 @@ No request was refused or wrong, and the histories were linearizable. The read-b
 | `gc` | More work on a few hosts. A tablet preferred 30 consecutive nodes by name as its builders, which is one host and one cap | Hosts built 2 to 64 rows at once. The busiest received 13 MB/s with 500 calls waiting for a handshake's turn, while the median sent 1 MB/s from the third minute on |
 | Repair | More work. The ring gives two racks nearly all volumes of the lost one | They sent 42 MB/s, which is their cap, and the racks on the far side of the ring nothing |
 | Slow reads | Slower machines | The slowest 1% spent 170 to 270 ms in the metadata, and in the capped waves three servers were the slowest call of 60% of them |
-| Three times the load | Waiting for others. A gateway's limit on running requests binds before its processor does | 72% CPU. On a slow machine 53 requests waited for admission even in the baseline, at 38% |
+| Three times the load | The gateways' processors | Five of eight were busy or stolen for 90 to 93% of the time, with hundreds of requests waiting for admission. The first reading blamed that queue, because it overlooked the steal time |
 
 Wrong guesses: the earlier journals blamed the split's tail on volumes that wait for a seal, and the duration of `gc` on a node's own cap. The disks and the pacer limit nothing: it allowed 97 to 100% of the caps.
 In its first 8 s the split without a cap sent 81 MB/s per machine, 85% of bare TCP.
 
 The probe itself had a fault. Its answers, 0.4 MB/s in bursts, counted as control traffic, for which the cap leaves twice as much room. The steady 83% of the cap in this run is therefore too low. It now uses the class `local`.
+
+## The steady rate of a capped split
+
+In the steady part, receivers took 12.4 of 15 MB/s with 30 to 90 transfers queued for their windows. A receiver counts a burst from its credit on, and about five bursts per host then waited for the sender's own window.
+Simulated splits on 12 hosts of 12 nodes with that cap, one run each but the first:
+
+| Variant | Steady share of the cap | Peak | Packets per MiB |
+|---|---|---|---|
+| As it is | 87.5%, 88.8% | 98% | 54 |
+| Bursts of half the size | 88.7% | 98% | 66 |
+| Senders' turns 4% slower, so that they queue before their credit | 85.5% | 98% | 54 |
+| 7% slower | 86.9% | 98% | 54 |
+| No window at the sender, which breaks the cap | 91.6% | 118% | 53 |
+
+Nothing was kept. The promise that no second exceeds the cap at either end costs about 4 points at the sender alone, and no variant within it gained more than the noise.
