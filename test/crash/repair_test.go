@@ -200,7 +200,7 @@ func TestRepairDoesNotWaitForTheSlowTargetThatItReplaces(t *testing.T) {
 			defer releaseDisk()
 			for _, node := range slices.DeleteFunc(slices.Clone(c.storageNodes), (*testNode).hasShardBytes) {
 				node.shardDisk.SetInjector(func(operation memfs.Operation, path string) error {
-					isFirst := operation == firstOperation && strings.Contains(path, volume.ID.String()) &&
+					isFirst := operation == firstOperation && isShardFileOfVolume(path, volume) &&
 						slowNode.CompareAndSwap(nil, node)
 					if isFirst || operation == memfs.OperationRemove && slowNode.Load() == node {
 						<-diskCtx.Done()
@@ -240,7 +240,7 @@ func TestRepairKeepsTheSlowTargetThatRackToleranceNeeds(t *testing.T) {
 			spare := slices.DeleteFunc(slices.Clone(c.storageNodes), (*testNode).hasShardBytes)[0]
 			delayOnce := sync.OnceFunc(func() { time.Sleep(diskDelay) })
 			spare.shardDisk.SetInjector(func(operation memfs.Operation, path string) error {
-				if operation == slowOperation && strings.Contains(path, volume.ID.String()) {
+				if operation == slowOperation && isShardFileOfVolume(path, volume) {
 					delayOnce()
 				}
 				return nil
@@ -256,6 +256,11 @@ func TestRepairKeepsTheSlowTargetThatRackToleranceNeeds(t *testing.T) {
 			require.Equal(t, volume.ShardCount, rebuilt.Number, "the shard is not the first target")
 		})
 	}
+}
+
+// isShardFileOfVolume tests the prefix, because the random IDs in a superblock's name can contain a volume's ID.
+func isShardFileOfVolume(path string, volume *volumemeta.Volume) bool {
+	return strings.HasPrefix(filepath.Base(path), volume.ID.String()+"-")
 }
 
 func (c *testCluster) waitUntilShardReplaced(volume *volumemeta.Volume, slot int) {
