@@ -33,6 +33,30 @@ A profile showed that each tick of a replica rebuilt its tablet's recorded membe
 
 With 100,000 buckets, the poll of the usage is a third of the time of the root's leader, and the planners of its own tablets a fifth.
 
+## The first call to a tablet
+
+A gateway's first call to a tablet probed all 12 members, and each reply carried the membership. Each probe also counted as a sign of a fault, which kept an idle tablet sending heartbeats for 3 s.
+
+| Change | Effect in `TestFirstCallProbesOtherMembersOnlyIfOneIsLate`, with 8 members |
+|---|---|
+| Probe one member, which names the leader, and the others after 10 ms | At most 2 probes instead of 8. A dead first member costs 10 ms, once |
+| Those first probes wake no replica | No probe that wakes, unless a member is late |
+
+1,000 creations by 8 clients on 12 metadata servers, at load averages of 50 to 135. Each row is one run, less the idle rate.
+
+| Per creation, 4 and 1,024 tablets | CPU, ms | Loopback bytes |
+|---|---|---|
+| Before | 11.4, 29.5 | 15,300, 38,000 |
+| One member first | 11.7, 23.9 | 15,200, 30,800 |
+| The same, in another run | 12.0, 23.6 | 15,000, 25,500 |
+| Both changes | 11.6, 21.0 | 16,100, 17,400 |
+| Both changes, one client and a new gateway | 20.7, 38.0 | 19,300, 33,100 |
+
+These runs do not show that the target of 1.5 is met, and the CPU time misses it in each. The rows subtract the idle rate in different ways, and with 1,024 tablets that rate varied from 0.5 to 3.6 MB/s, which is as much as the effect.
+Three alternating runs with longer idle periods timed out at a load average of 160. The measurement needs a quiet machine.
+
+From the code, the rest is what 4 busy tablets share between requests and an idle tablet pays for each: its own commit and sync, the heartbeats until it is idle again, and the call that releases the request's ID.
+
 ## Replicas of unequal tablets
 
 Equal replica counts no longer mean equal bytes. A leader publishes its tablet's size once that exceeds 64 MiB and has changed by a quarter, and a replica weighs its size plus the mean.
