@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -98,12 +97,7 @@ func newConversionControlCommand(
 	cohorts := command.Flags().StringArray("cohort", nil,
 		"`name` of a cohort to "+name+"; may be repeated (default all)")
 	return setAdminAction(command, requestTimeout, func(ctx context.Context, client *admin.Client) error {
-		err := control(client, ctx, *cohorts...)
-		if errors.Is(err, waveadmin.ErrBatchesInFlight) {
-			return printOnSuccess(command,
-				fmt.Sprintf("%s No batch starts, but %v: --timeout 0 waits for them.", message, err), nil)
-		}
-		return printOnSuccess(command, message, err)
+		return printOnSuccess(command, message, control(client, ctx, *cohorts...))
 	})
 }
 

@@ -13,7 +13,6 @@ import (
 
 	"restripe/internal/admin/adminconn"
 	"restripe/internal/admin/describe"
-	"restripe/internal/base/errkind"
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/reconfig"
 	"restripe/internal/control/coordinator/wave"
@@ -208,63 +207,40 @@ func (client *Client) WaitForConversion(
 
 // setWaveState returns once every tablet's leader has adopted the state, and has no conversion step in flight in a
 // cohort that the request has stopped and that is still stopped. An empty cohorts selects all of them.
-//
-// After batchDeadline, unless that is zero, it no longer waits for those steps, and returns ErrBatchesInFlight.
-func (client *Client) setWaveState(
-	ctx context.Context, state cluster.WaveState, cohorts []string, batchDeadline time.Time,
-) error {
-	request := wave.StateRequest{State: state, Cohorts: cohorts}
-	if _, err := adminconn.CallRoot(ctx, client.Conn, wave.SetState, request); err != nil {
+func (client *Client) setWaveState(ctx context.Context, state cluster.WaveState, cohorts []string) error {
+	if _, err := adminconn.CallRoot(ctx, client.Conn, wave.SetState, wave.StateRequest{State: state, Cohorts: cohorts}); err != nil {
 		return err
 	}
 	return client.WaitForSummary(ctx, func(summary reporting.Summary) (string, error) {
 		if state == cluster.WaveCancelled && summary.CancelledOpenCount > 0 {
-			return english.Plural(summary.CancelledOpenCount, "volume of the cancelled profile is",
-				"volumes of the cancelled profile are") + " still open", nil
+			return english.Plural(summary.CancelledOpenCount, "volume of the cancelled profile is", "volumes of the cancelled profile are") + " still open", nil
 		}
 		clusterMap := client.Cluster.GetMap()
 		for cohort, volumeCount := range summary.ConvertingCounts {
-			isStopped := state == cluster.WavePaused && clusterMap.IsCohortPaused(cohort) ||
-				state == cluster.WaveCancelled && clusterMap.GetPolicy(cohort).IsFrozen
-			if !isStopped || len(cohorts) > 0 && !slices.Contains(cohorts, cohort) {
-				continue
+			isStopped := state == cluster.WavePaused && clusterMap.IsCohortPaused(cohort) || state == cluster.WaveCancelled && clusterMap.GetPolicy(cohort).IsFrozen
+			if isStopped && (len(cohorts) == 0 || slices.Contains(cohorts, cohort)) {
+				return fmt.Sprintf("%s batches in cohort %s", english.Plural(volumeCount, "volume is finishing its", "volumes are finishing their"), cohort), nil
 			}
-			pending := fmt.Sprintf("%s batches in cohort %s",
-				english.Plural(volumeCount, "volume is finishing its", "volumes are finishing their"), cohort)
-			if !batchDeadline.IsZero() && time.Now().After(batchDeadline) {
-				return "", ErrBatchesInFlight.Errorf("%s", pending)
-			}
-			return pending, nil
 		}
 		return "", nil
 	})
 }
 
-// ErrBatchesInFlight means that a pause holds, and that batches which have started before it are still running.
-const ErrBatchesInFlight errkind.Kind = "batches in flight"
-
 // PauseConversion stops the conversions of cohorts, or of all cohorts if there are none, after their current batches.
 // They keep their progress. It also holds the conversions that belong to no wave, and those that become due later.
-//
-// The batches take their size divided by the cap, which has no bound. If they outlast three quarters of the time
-// until the deadline of ctx, it returns ErrBatchesInFlight.
 func (client *Client) PauseConversion(ctx context.Context, cohorts ...string) error {
-	var batchDeadline time.Time
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		batchDeadline = deadline.Add(-time.Until(deadline) / 4)
-	}
-	return client.setWaveState(ctx, cluster.WavePaused, cohorts, batchDeadline)
+	return client.setWaveState(ctx, cluster.WavePaused, cohorts)
 }
 
 // ResumeConversion ends the pause of cohorts, or of all cohorts if there are none.
 func (client *Client) ResumeConversion(ctx context.Context, cohorts ...string) error {
-	return client.setWaveState(ctx, cluster.WaveRunning, cohorts, time.Time{})
+	return client.setWaveState(ctx, cluster.WaveRunning, cohorts)
 }
 
 // CancelConversion takes cohorts out of the active wave, or ends it if there are none. Converted volumes stay
 // converted, and new ones get the earlier profile.
 func (client *Client) CancelConversion(ctx context.Context, cohorts ...string) error {
-	return client.setWaveState(ctx, cluster.WaveCancelled, cohorts, time.Time{})
+	return client.setWaveState(ctx, cluster.WaveCancelled, cohorts)
 }
 
 // checkWaveFits fails if the target of one of cohorts in wave is wider than the fitted profile.
