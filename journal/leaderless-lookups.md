@@ -26,7 +26,7 @@ A member now also refuses if the root has recorded a later membership than its o
 
 ## The model
 
-`go test ./test/lookup -v -servers 33 -tablets 132 -gateways 8 -phase 10s` runs real hosts and routers in virtual time, at the site's rates. A link's delay is log-normal, with a median of 0.8 ms and σ = 1.
+`go test ./test/lookup -v -servers 33 -tablets 132 -gateways 8 -phase 10s -pause-gateways` runs real hosts and routers in virtual time, at the site's rates. A link's delay is log-normal, with a median of 0.8 ms and σ = 1.
 A server handles one packet per 100 µs and a gateway one per 20 µs. A normal machine is paused for 1% of the time, a busy one for 6% and a slow one for 55%, in pauses of 10, 15 and 20 ms in the mean.
 Those values were chosen to resemble the site's percentiles, and not measured. Each figure is one run of 21,000 reads; repeated runs differed by up to 2 ms.
 
@@ -35,7 +35,7 @@ Those values were chosen to resemble the site's percentiles, and not measured. E
 | The leader alone, as listings were | 6.8 | 25 | 50 | 134 | 78 | 40, 2.2 |
 | The old hedge, as lookups were | 6.9 | 22 | 27 | 31 | 43 | 44, 3.0 |
 | Positions and the new delay | 6.8 | 18 | 19 | 21 | 24 | 44, 6.1 |
-| **Bypass if the hedge wins** (an earlier run, with 30% in pauses of 60 ms) | 6.8 | 17 | 15 | not recorded | 19 | 46, 7.8 |
+| **Bypass if the hedge wins** | 6.8 | 17 | 17 | 16 | 19 | 44, 6.9 |
 | Instead, bypass if the leader is late; rejected below | 4.0 | 14 | 12 | 14 | 15 | 31, 17 |
 | The same with one spare member instead of two | 5.4 | 15 | 16 | 16 | 18 | 34, 12 |
 
@@ -69,7 +69,7 @@ p99 is 77 ms without a bypass, 91 with this one, and 79 if the hedge has to win.
 | 512 clients: GET/s | 17,245, 18,322, 19,227 | 16,482, 19,031, 16,836 |
 | 64 clients, 1,000 keys: LIST/s | 1,231, 1,472, 1,640 | 1,341, 1,403, 1,377 |
 
-The stopped nodes did not lead tablets in every run. Saturation lost up to 8% in the median, so views now use up the same budget as quorum reads: a router with 4,500 views a second hedges only for a leader that answers nothing.
+The final version was not measured here. The stopped nodes did not lead tablets in every run. Saturation lost up to 8% in the median, so views now use up the same budget as quorum reads: a router with 4,500 views a second hedges only for a leader that answers nothing.
 
 ## Failed, and not built
 
@@ -87,4 +87,11 @@ A read of a key that was written within the last 200 ms may still wait for a slo
 
 ## Checks
 
-The replica simulator runs the new rule beside its faults, old disks and changes of members, and requires every confirmed answer of any member to be current.
+The replica simulator runs the new rule beside its faults, old disks and changes of members, and requires every confirmed answer of any member to be current. 600 seeds passed.
+
+| Mutation | Caught by |
+|---|---|
+| The reader's log is not compared with the quorum's | 28 of 30 seeds, two scenarios and a unit test |
+| An unrecovered member gives a position | 10 of 30 seeds, and a scenario |
+| A superseded member counts | A scenario |
+| Logs are compared by index, without their terms | A unit test only |

@@ -1,5 +1,7 @@
 # Reads while a leader is silent
 
+The members no longer compare answers, and the delay has changed; see [lookups that do not depend on one server](leaderless-lookups.md).
+
 ## Problem
 
 When a tablet's leader is paused or cut off, its keys [waited for the election](read-latency.md#three-nodes-fail-in-a-merge). Three such leaders in a merge took the read p99 of the phase to 0.6 to 1.4 s.

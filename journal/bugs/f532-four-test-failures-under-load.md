@@ -11,3 +11,9 @@ None was reproduced, so each cause is inferred from the message and the code. No
 
 A first attempt at the third waited for a read instead, and timed out in 6 of 6 runs, although writes commit there. That quorum needs a member whose address differs from the membership's.
 Read confirmations probably go only to the recorded address. This was not traced, nor compared with the last release.
+
+**Later.** That was a bug: [F710](f710-reads-at-a-moved-member.md).
+
+The failure of `TestWritesSurviveThreeLeaderCrashes` was not reproduced. With `-race` it passed 300 runs on two threads, and about 120 on one core, in 1 to 4 s each.
+Six copies on one core took 25 to 33 s each, so a process with a sixth of a core is near the 30 s that the test allows for one of its waits. With 8 threads per copy, they failed earlier, on the timeouts of the bootstrap's calls.
+That fits starvation, and does not prove it. `TestLostVoterIsReplacedBesideAFullServer`, which has also failed once, passed 35 of 35 runs at load averages of 35 to 130, 20 of them on one core. Neither test was changed.
