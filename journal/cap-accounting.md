@@ -28,6 +28,7 @@ An exact drain cannot make up for a stall: the bursts that were held back cross 
 | At most a fifth, or 4 bursts | 85 to 87%; 82 to 86% | Up to 106% over 1.3 to 1.6 s at 1.25 MB/s |
 | **Exact, but at most a fifth for 2 s after a stall** | 84 to 87%; 83 to 85% | Above 100% only after a stall, and never within one second |
 
+That fifth later proved to stay in a busy window, and [an exponential decay](bugs/f730-throughput-after-a-stall.md) replaced it.
 Wrong guess: that every expired credit is a stall. A sender's own window expires credits too, which took a test without faults to 105%. Its next offer now says so.
 A host's [shared limiter](host-shares.md) always drains exactly, because its bursts are a small part of its window.
 

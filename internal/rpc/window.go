@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -10,12 +11,13 @@ import (
 // departurePollInterval is how often a full window asks about bursts that the kernel has had for over a second.
 const departurePollInterval = 50 * time.Millisecond
 
-// The bursts that a stall has held back cross together. If a node waited for all of them to drain, it could never make
-// up for the stall. For stallRecoveryDuration after one, it therefore waits for at most stallDrainShare of its window.
-// The bound on each second still holds.
+// The bursts that a stall has held back cross together. At the rate of the cap, they would never drain while later
+// bursts expire at that rate. If they left the window at once, the waiting bursts would cross together again. For
+// stallRecoveryDuration after a stall, the draining bytes therefore also decay exponentially, with stallDecayTime.
+// The bound on each second still holds. See journal/bugs/f730-throughput-after-a-stall.md.
 const (
 	stallRecoveryDuration = 2 * time.Second
-	stallDrainShare       = 0.2
+	stallDecayTime        = 100 * time.Millisecond
 )
 
 // slidingWindow bounds the rate at the wire in any period of at least a second. A burst is counted from before it is
@@ -150,10 +152,15 @@ func (window *slidingWindow) getRetryTimeLocked(now time.Time, missingBytes int)
 // getDrainTimeLocked returns when missingBytes will have drained, and at the latest a second from now.
 func (window *slidingWindow) getDrainTimeLocked(now time.Time, missingBytes int) time.Time {
 	latestTime, drainTime := now.Add(time.Second), now
+	bytesPerSecond := float64(window.capacity)
+	if window.isRecoveringLocked(now) {
+		// The decay slows down, so the result can be early. The caller then asks again.
+		bytesPerSecond += window.drainingBytes / stallDecayTime.Seconds()
+	}
 	drain := func(byteCount int) {
 		byteCount = min(byteCount, missingBytes)
 		missingBytes -= byteCount
-		drainTime = drainTime.Add(time.Duration(byteCount) * time.Second / time.Duration(window.capacity))
+		drainTime = drainTime.Add(time.Duration(float64(byteCount) / bytesPerSecond * float64(time.Second)))
 	}
 	drain(int(window.drainingBytes))
 	for _, crossed := range window.crossed {
@@ -260,20 +267,24 @@ func (window *slidingWindow) dropExpiredLocked(now time.Time) {
 		window.drainUntilLocked(expired.expiresAt)
 		window.countedBytes -= expired.byteCount
 		window.drainingBytes += float64(expired.byteCount)
-		if expired.expiresAt.Sub(window.stalledAt) < stallRecoveryDuration {
-			window.drainingBytes = min(window.drainingBytes, stallDrainShare*float64(window.capacity))
-		}
 		window.crossed = window.crossed[1:]
 	}
 	window.drainUntilLocked(now)
 }
 
 func (window *slidingWindow) drainUntilLocked(endTime time.Time) {
-	if endTime.After(window.drainedAt) {
-		drainedBytes := endTime.Sub(window.drainedAt).Seconds() * float64(window.capacity)
-		window.drainingBytes, window.drainedAt = max(0, window.drainingBytes-drainedBytes), endTime
+	if elapsed := endTime.Sub(window.drainedAt); elapsed > 0 {
+		if window.isRecoveringLocked(endTime) {
+			window.drainingBytes *= math.Exp(-elapsed.Seconds() / stallDecayTime.Seconds())
+		}
+		window.drainingBytes = max(0, window.drainingBytes-elapsed.Seconds()*float64(window.capacity))
+		window.drainedAt = endTime
 	}
 	if window.capacity == 0 {
 		window.drainingBytes = 0
 	}
+}
+
+func (window *slidingWindow) isRecoveringLocked(now time.Time) bool {
+	return now.Sub(window.stalledAt) < stallRecoveryDuration
 }
