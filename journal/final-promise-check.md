@@ -1,0 +1,71 @@
+# Final check of the promises
+
+This check is model-run, by a model that wrote none of the product. Its scripts are not in the repository. The nodes were separate processes on one busy machine, so it says nothing about latency or scale.
+
+## Method
+
+**Histories.** About 20 clients use 3 HTTPS gateways without retries: plain, conditional, aborted, slow and multipart writes, copies, deletes, tags, locks, ranged reads, listings, and changes of buckets.
+Every byte is verified, and porcupine checks each key. Waves, which are also paused, cancelled and reversed, run beside packing, `gc`, scrubs, drains, range transfers and changes of the default encryption.
+Each round of faults hits 3 nodes or a rack, leaders first: kills, pauses, broken and lossy links, power losses, corrupt shards, and old, empty, frozen, failed or full disks. Some rounds cut the power of all nodes.
+A run ends with a read of every version without 3 nodes and without a cache, the deletion of everything, and `gc`.
+
+**Probes.** Five clients with exact models run during those faults: SSE-C and a bucket's default encryption; new, revoked and suspended keys; revoked certificates, which are presented to the nodes' ports; a quota and `usage`; compliance retention and a lifecycle rule.
+
+**Bytes.** Waves convert 960 or 1,440 MiB from a cold page cache, at a cap of 5 MB/s. A packet capture gives each storage node's busiest second and the network bytes, and `/proc/PID/io` the disk bytes. The minimum is computed from the objects' sizes and the table of costs.
+
+**The checks can fail.** The history checker rejected 7 kinds of planted wrong answers. A run that omitted the revocations, the quota and the encryption, shortened the retentions and falsified its models got a report from each of those 10 checks.
+A wave with `--reencode` at twice the cap failed both the bound and the cap.
+
+## Earlier commits
+
+Nine histories on `ebb20e5`, `7ca1b1d6` and `971536df` had 275,434 requests, 54,372 probe records, 453 faults and 117 waves. One of them replaced `ebb20e5` by `7ca1b1d6` rack by rack, so the moves of packages kept the calls compatible.
+They showed no fault of the product. Five reports were errors of the checker, and each was traced before its rule changed:
+
+| Report | Cause |
+|---|---|
+| A copy onto itself changed a multipart ETag | The default encryption had changed, so the copy rewrites the object, as documented |
+| A version vanished in a failed `DeleteObjects` on full disks | Only the entry that adds a marker fails, as documented. The model failed all entries of the key |
+| A version ID skipped sequence numbers | The copy took 58 s, and one of over 20 s derives its ID from the time |
+| Refused connections in two rolling upgrades | One run had no load balancer. In the other, that had not polled the first gateway yet |
+
+## Findings
+
+1. **Renumbering half of the metadata servers needs a restart of all.** With 3 of 12 dead and 3 others restarted at new addresses, the remaining 6 did not learn those addresses in 60 s, and every request got 503.
+   After a restart of all with the new seeds, requests succeeded in 1.5 s. Six servers were down at once, which is beyond the tolerance.
+2. **The long waits of [the previous check](commit-batch-check.md) recur when the CPU is short.** The same load on 33 processes and 49 tablets gave:
+
+   | Cores | Longest wait | Refusals |
+   |---|---|---|
+   | 2, with rotations of the authority | 7.1 s | None |
+   | 1, without rotations | 34 s | None |
+   | 1, with rotations | Over 120 s | 233, nearly all for a range transfer that made no progress for 30 s |
+
+   Without that limit no run waited over 2.3 s. The access log puts most of each long wait in calls to tablets, and none in the gateway's queue. In the last run every metadata server used its whole share of the core, about 30% of it for TLS handshakes.
+   That history was linearizable. The cluster recovered by itself, about 2 minutes after the last rotation.
+3. **The rewritten guarantees had lost two limits:** the 503 of a copy that races with a change of its key, which each run saw 3 to 12 times, and that of a stalled range transfer.
+
+## The black-box scripts
+
+On `ebb20e5`, 110 of 115 reproductions passed. The set-up of the other five no longer applies. That confirms [the authors' argument](black-box-scripts.md), which lacks the last row.
+
+| Script | Ported copy, which passes | Test in the project |
+|---|---|---|
+| Cold start with empty disks | 3 of 12 are formatted. With 2 of 8 it passes after `node declare-lost`; that wait is a stated limit | `TestColdStartReplacesEmptiedServersThatTheSeedsOmit` |
+| Full spare blocks a rebuild | 14 servers | `TestLostVoterIsReplacedBesideAFullServer` |
+| Full disk blocks the shutdown | 7 servers, so that the full one stays a voter and stalls | `TestServerStopsWhileItsMetadataDiskIsFull` |
+| Leader without the root | 36 servers, and a bucket on a tablet that shares no member with the root | `TestLeaderOfTwelveVotersThatAloneLacksTheRootHandsOver` |
+| A blocked cohort fails another's wait | Volumes of 24 MiB. At the default size, all data lay in one cohort in 2 of 3 runs | `TestBlockedCohortNeitherFailsNorRevertsAnother` |
+
+## Changed tests
+
+**From `9f8698c` to `ebb20e5`, 117 tests were removed or renamed, and no scenario was found lost.** 53 of them were read, most beside their successors. The others, nearly all of the former heuristics for hosts and racks, were compared by name and comment with the table tests that replace them.
+
+| Tests | Verdict |
+|---|---|
+| Heuristics for hosts and racks | Their mechanism is gone. The successors cross each cause with each history, and assert the tolerance itself |
+| Sweeps of nodes without the storage role, and claims of names | Such a node no longer starts, and only `format` declares a replacement. Both refusals are tested |
+| Timers and names that lowered the recovery quorum | Gone. One test checks the rule for every number of voters, silent voters and empty disks |
+| Expected failures K6, K8, K15, F34 and F253 | They became stated limits. Their successors assert the limit, not the former wish |
+| Other expected failures | They pass under new names |
+| F531 | The set-up of one test is more exact. The other is stricter for leaks, and no longer bounds the records of an empty cluster |
+| F532, F533 and F650 | No assertion or limit changed. The loop that repeats a set-up has no bound of its own. With one processor, the race detector sees fewer interleavings of `linkshare` |
