@@ -6,7 +6,7 @@ This check is model-run, by a model that wrote none of the product. Its scripts 
 
 **Histories.** About 20 clients use 3 HTTPS gateways without retries: plain, conditional, aborted, slow and multipart writes, copies, deletes, tags, locks, ranged reads, listings, and changes of buckets.
 Every byte is verified, and porcupine checks each key. Waves, which are also paused, cancelled and reversed, run beside packing, `gc`, scrubs, drains, range transfers and changes of the default encryption.
-Each round of faults hits 3 nodes or a rack, leaders first: kills, pauses, broken and lossy links, power losses, corrupt shards, and old, empty, frozen, failed or full disks. Some rounds cut the power of all nodes.
+Each round of faults hits 3 nodes or a rack, leaders first: kills, pauses, slowness, broken and lossy links, power losses, corrupt shards, and old, empty, frozen, failed or full disks. Some rounds cut the power of all nodes.
 A run ends with a read of every version without 3 nodes and without a cache, the deletion of everything, and `gc`.
 
 **Probes.** Five clients with exact models run during those faults: SSE-C and a bucket's default encryption; new, revoked and suspended keys; revoked certificates, which are presented to the nodes' ports; a quota and `usage`; compliance retention and a lifecycle rule.
@@ -14,7 +14,7 @@ A run ends with a read of every version without 3 nodes and without a cache, the
 **Bytes.** Waves convert 960 or 1,440 MiB from a cold page cache, at a cap of 5 MB/s. A packet capture gives each storage node's busiest second and the network bytes, and `/proc/PID/io` the disk bytes. The minimum is computed from the objects' sizes and the table of costs.
 
 **The checks can fail.** The history checker rejected 7 kinds of planted wrong answers. A run that omitted the revocations, the quota and the encryption, shortened the retentions and falsified its models got a report from each of those 10 checks.
-A wave with `--reencode` at twice the cap failed both the bound and the cap.
+A wave with `--reencode` at twice the cap failed both the bound and the cap. A copy of the product whose quorum reads ignore log positions and unapplied entries had 16 of 18 partitions rejected.
 
 ## Earlier commits
 
@@ -30,8 +30,8 @@ They showed no fault of the product. Five reports were errors of the checker, an
 
 ## Findings
 
-1. **Renumbering half of the metadata servers needs a restart of all.** With 3 of 12 dead and 3 others restarted at new addresses, the remaining 6 did not learn those addresses in 60 s, and every request got 503.
-   After a restart of all with the new seeds, requests succeeded in 1.5 s. Six servers were down at once, which is beyond the tolerance.
+1. **A quorum that needed renumbered voters served nothing.** [F532](bugs/f532-four-test-failures-under-load.md) had left that untraced. With 3 of 12 voters dead and 3 others restarted at new addresses, every request got 503 until all were restarted, in 6 of 6 runs on `ebb20e5`.
+   Six servers were down at once, which is beyond the tolerance. `e47b517c`, which confirms reads at a member's current address, probably fixed it: on `af5bfcd9`, 6 of 6 runs served again after about a second.
 2. **The long waits of [the previous check](commit-batch-check.md) recur when the CPU is short.** The same load on 33 processes and 49 tablets gave:
 
    | Cores | Longest wait | Refusals |
@@ -42,7 +42,7 @@ They showed no fault of the product. Five reports were errors of the checker, an
 
    Without that limit no run waited over 2.3 s. The access log puts most of each long wait in calls to tablets, and none in the gateway's queue. In the last run every metadata server used its whole share of the core, about 30% of it for TLS handshakes.
    That history was linearizable. The cluster recovered by itself, about 2 minutes after the last rotation.
-3. **The rewritten guarantees had lost two limits:** the 503 of a copy that races with a change of its key, which each run saw 3 to 12 times, and that of a stalled range transfer.
+3. **The rewritten guarantees had lost two limits:** the 503 of a copy that races with a change of its key, which each run saw 3 to 12 times, and that of a stalled range transfer. Both are back, and a command that named a moved package is corrected.
 
 ## The black-box scripts
 
@@ -69,3 +69,14 @@ On `ebb20e5`, 110 of 115 reproductions passed. The set-up of the other five no l
 | Other expected failures | They pass under new names |
 | F531 | The set-up of one test is more exact. The other is stricter for leaks, and no longer bounds the records of an empty cluster |
 | F532, F533 and F650 | No assertion or limit changed. The loop that repeats a set-up has no bound of its own. With one processor, the race detector sees fewer interleavings of `linkshare` |
+
+**After `ebb20e5`**, a script compared the assertions and numbers of every function in the test files, and the differences in tests were read or traced to a move.
+
+| Tests | Verdict |
+|---|---|
+| Moves, merged files and the `-short` tier | No test is lost, and `.ci/run` also runs the skipped ones |
+| Four tests of the former hedge delay | Their mechanism is gone. Its successors cover a leader that answers only probes, a slow one, and a delay of all members |
+| `TestOnlyLinkErrorsOfMovesCountAsFailedWork` | It had come to compute the predicate itself, and now calls the compactor's. No unit test checks that the controller uses it |
+| Three tests of collections, published summaries and the upgrade's pause | They call a component instead of the service around it, so they cover less of the wiring |
+| The two tests of a slow repair target | As strict. Their injector had also delayed a superblock |
+| `TestSlowServersDoNotSetTheTailOfReads`, which is new | Narrower than its first version: the gateways pause only with `-pause-gateways` |
