@@ -69,7 +69,19 @@ p99 is 77 ms without a bypass, 91 with this one, and 79 if the hedge has to win.
 | 512 clients: GET/s | 17,245, 18,322, 19,227 | 16,482, 19,031, 16,836 |
 | 64 clients, 1,000 keys: LIST/s | 1,231, 1,472, 1,640 | 1,341, 1,403, 1,377 |
 
-The final version was not measured here. The stopped nodes did not lead tablets in every run. Saturation lost up to 8% in the median, so views now use up the same budget as quorum reads: a router with 4,500 views a second hedges only for a leader that answers nothing.
+The stopped nodes did not lead tablets in every run. Saturation lost up to 8% in the median, so views now use up the same budget as quorum reads: a router with 4,500 views a second hedges only for a leader that answers nothing.
+
+The final version was measured only on a busy machine, with the 18 nodes and the client on 4 shared cores, alternating:
+
+| Load | Before | After |
+|---|---|---|
+| 500/s with 3 nodes stopped for 60 of every 100 ms: LIST p99, ms | 67, 42, 76 | 17, 21, 20 |
+| The same: GET p99, ms | 42, 31, 70 | 27, 27, 35 |
+| 64 clients: GET/s | 2,126, 2,373, 1,916 | 1,768, 2,356, 1,535 |
+| The same: GET p99, ms | 106, 85, 131 | 111, 85, 139 |
+
+**The cost is up to a fifth of the peak rate where all processes share a few saturated cores.** Each router has only 700 views a second there, so its budget does not bind, and the hedges probably take the time of other requests.
+A limit on the share of hedges would prevent that, but such a limit was the old defect. Suspending them while the router's own goroutines wait for a processor was not tried.
 
 ## Failed, and not built
 
