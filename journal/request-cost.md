@@ -108,7 +108,7 @@ None costs much more than its parts. The avoidable work was the MD5 of a copy an
 
 ## Result
 
-[Performance](../docs/reference/performance.md#puts-and-gets) has the medians, which include the changes of the tablets. The rates are of 6e1532a, and the CPU times of 8f3e287.
+[Performance](earlier-performance.md#puts-and-gets) has the medians, which include the changes of the tablets. The rates are of 6e1532a, and the CPU times of 8f3e287.
 Every rate target was missed, and the CPU target for all but small deletes.
 
 - Half of a large get is below its roofline. Its work per byte is 78% of 63 ms, and half of 9f8698c is 36 ms. Only a faster
@@ -117,5 +117,5 @@ Every rate target was missed, and the CPU target for all but small deletes.
 - **Shared reservations barely show in the final rate**: 1,268 MiB/s against 1,253, and 77 puts a second against 69 in the
   run of CPU times. Loads of 1 to 2 GiB last about a second, and the disk is slower after the first few GiB of any run.
 - Puts of 1 MiB were slower beside Ceph, after `fio`, and equal without it: 545 against 545.
-- Not explained: the higher p99 of puts in the open loop, and the 30% lower rate of deleting and collecting small objects.
+- [Traced later](request-regressions.md): the higher p99 of puts in the open loop, and the 30% lower rate of deleting and collecting small objects.
   The latter precedes the tablet batching and the shared reservations: b42d6ee had 1,460 to 1,600 a second beside 1,550 to 1,750 for 6d15f5d. That host was too busy to compare p99.

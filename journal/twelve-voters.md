@@ -45,4 +45,4 @@ In a cluster with many servers, 8 voters would sometimes have included only 3 of
 drains and a lost rack, and the growth of a cluster of the second release. The random schedules roll back 3 disks with a repair delay under 4 s, and change among 8 to 12 voters.
 Tests that need two tablets without a common member now use 3 racks, and so still have 8 voters.
 
-A run on 58e8dcb gave the ratios in docs/performance.md. One on 7d5e66f, on a busier host, gave 0.87 to 1.07 for puts, 0.85 to 0.98 for gets, 0.88 for a merge and 0.84 for a split. The run before it, on addc10b, gave 0.74 to 0.91 for puts, 0.78 to 0.93 for gets, 0.99 for a merge and 0.96 for a split.
+A run on 58e8dcb gave the ratios of the performance page of that time. One on 7d5e66f, on a busier host, gave 0.87 to 1.07 for puts, 0.85 to 0.98 for gets, 0.88 for a merge and 0.84 for a split. The run before it, on addc10b, gave 0.74 to 0.91 for puts, 0.78 to 0.93 for gets, 0.99 for a merge and 0.96 for a split.

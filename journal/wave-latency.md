@@ -55,7 +55,7 @@ reads waited for one of a node's 2 Go processors. Execution traces showed what h
 | Creating a socket took 38 and 45 ms, presumably while Linux doubled the descriptor table | A server grows the table at its start | Absent from the next trace; no effect on the p99 was measurable |
 | A stall of one follower cost its tablet's lookups 8 ms | The other members are asked after 2 ms | Rounds over 10 ms from 598 to 211; p99 from 27.2 to 22.1 ms |
 
-[All five together](../docs/reference/performance.md#read-latency) give 13.6 to 18.5 ms. Those runs waited 17 to 99 vCPU-seconds for the host, and the two earlier ones 173 and 244.
+[All five together](earlier-performance.md#read-latency) give 13.6 to 18.5 ms. Those runs waited 17 to 99 vCPU-seconds for the host, and the two earlier ones 173 and 244.
 
 Tried and left out, because single runs showed no clear gain: a random delay of each node's first ticket, lookups on the connections of the chunk reads, a slow start
 after 1 s without slices, parts of 256 KiB (15.7 ms), and slower increases of the limit (13.4 ms at under half of the rate). Holding the wave at its minimum gave

@@ -1,0 +1,74 @@
+# Three suspected regressions of requests
+
+## Problem
+
+Against the third release, 9f8698c, the p99 of puts had been measured at 22 to 50 ms instead of 20 to 23, and that of deletes at 12 to 16 ms instead of 11 to 12.
+Deleting and collecting small objects was 30% slower. The suspect was [one batch in flight](commit-batches.md).
+
+All runs are `bench/request-cost.py --sizes-kib 4 --load-mib 1280` on an otherwise idle 32-vCPU machine. The variants alternated, and a cell has three runs.
+
+## The p99 did not reproduce
+
+One percent of the open loop's objects have 2 to 16 MiB, and a put of those takes 25 to 60 ms. The p99 of all 1,680 puts of a run is the 17th slowest, and about 17 are large.
+It therefore lies on the border between two distributions. The script now prints each size class.
+
+| Variant | Put p99, ms: all | 4 to 64 KiB | Delete p99 | Puts/s | Deletes/s | CPU ms per put |
+|---|---|---|---|---|---|---|
+| 9f8698c | 36.9, 22.6, 29.1 | 25.9, 14.7, 16.8 | 15.6, 10.4, 13.3 | 1,907, 2,374, 2,410 | 3,809, 4,872, 4,802 | 8.5, 7.2, 7.2 |
+| **One batch in flight** | 21.1, 21.0, 22.7 | 16.2, 16.6, 17.0 | 11.7, 12.1, 10.5 | 2,311, 2,757, 2,501 | 4,526, 4,938, 4,889 | 4.5, 3.4, 3.5 |
+| Two batches | 21.0, 24.5, 21.5 | 14.7, 19.6, 13.4 | 9.9, 11.3, 11.1 | 2,740, 2,711, 2,947 | 5,187, 5,451, 5,601 | 4.0, 3.4, 3.8 |
+| Appends at once to 2 more than a quorum | 26.6, 25.4, 22.7 | 18.9, 16.6, 17.8 | 10.5, 11.6, 8.4 | 2,725, 2,739, 2,686 | 5,166, 4,854, 4,807 | 4.2, 3.6, 3.7 |
+| To all voters | 22.7, 23.3, 19.7 | 16.3, 19.1, 15.1 | 11.6, 9.4, 9.5 | 2,569, 2,667, 2,597 | 4,658, 5,377, 5,098 | 4.0, 3.9, 4.0 |
+| Two batches, and 2 more voters | 20.4, 30.0, 19.5 | 15.7, 23.2, 13.8 | 10.0, 14.8, 8.2 | 2,629, 2,944, 2,719 | 5,180, 5,423, 5,324 | 4.0, 4.1, 3.7 |
+
+The first run of 9f8698c had a busy host. **The suspect was wrong:** no variant moves the p99 by more than its runs differ.
+
+A second batch executes on the overlay of the first, which took about 20 lines. It gains a tenth of the closed-loop rate of one tablet, and by the medians costs 9% more CPU per put.
+It was not kept: a tablet of the site gets about 100 writes a second, and CPU time is what a wave competes for.
+
+## The collection is slower, and the deletion is not
+
+The script had one row for both. Apart, deletes are as fast as before. The collection of one bucket frees 3,200 objects a second, against 6,100.
+
+A trace put 1.56 of 1.74 s into `FreeGarbage` on one tablet. 9f8698c hashed the bucket over 4 tablets, and a [new bucket](key-ranges.md) is now on one.
+Per tablet, the rate has thus doubled. The waits for the control budget were microseconds.
+
+| Option | Objects/s | Without it | Verdict |
+|---|---|---|---|
+| No second check of conditions that were read from the present state. It is a third of the collection's CPU time on the leader | 2,983, 3,274 | 3,452, 3,562, 3,557 | No gain |
+| The commit of a large entry is sent at once, so that followers do not apply it before their next acknowledgement | 3,428 | The same | No gain |
+| 256 records per transaction instead of 64, in a process without clients | 3,312, 4,100, 3,563 | 3,434, 3,218, 2,953 | 11%, with overlapping ranges, and none beside clients |
+| All three | 3,240, 3,853, 3,628 | The same | As the last |
+| Concurrent transactions | | | Not built: the members of a packed row conflict, and writes would wait behind the larger batches |
+
+The host was overloaded during the first two rows. They omit the runs whose deletes fell below 5,000 a second, which collected 2,270 to 3,390.
+With 8 buckets that host gave 3,393, 4,582 and 3,952, against 5,799, 5,799 and 4,607 for 9f8698c. So the number of tablets may not be the whole cause.
+
+None of the options was kept. A tablet of the site must collect about 100 objects a second.
+
+## Encrypted gets
+
+| 16 MiB | Unencrypted | SSE-S3 |
+|---|---|---|
+| Server CPU ms per get | 62.2, 67.7, 76.9 | 72.4, 77.4, 76.6 |
+| Gets/s | 341, 302, 280 | 297, 281, 290 |
+
+The medians differ by 13% in CPU time and 4% in rate, and the runs by more. One pass of AES-GCM is 8 to 9% of a large get: that is the share of the pass of TLS over the same bytes.
+The only other work per byte is a copy of each segment within the CPU's cache, so the target of 10% is about the roofline. Nothing was changed.
+
+## What stands in the way
+
+Shares of the servers' samples, on a busy machine:
+
+| Load | Largest shares |
+|---|---|
+| Get 16 MiB | The kernel's copies and its clearing of socket pages 25%, AES-GCM 17%, copies in the process 9%, checksums 4% |
+| Get 4 KiB | System calls 24%, the scheduler 22%, allocation 8%. The tablet's lookup is 5%, and the signature 3% |
+| Put 4 KiB | The four shard writes 23%, the scheduler 16%, the gateway's handler 9%, Raft's drivers 7%, the log's syncs 6% |
+
+A small request wakes threads in several processes, and no function of restripe's own is worth a tenth. A large one is at the speed of `crypto/tls` and of the kernel's copies.
+
+## The capped split of 4 GiB
+
+It takes 51 to 52 s at e5cb8f2b, and 49 to 52 s at ebb20e5 in alternating runs. [Earlier](earlier-performance.md#the-cap) it took 39 to 44 s. The busiest node is at 85% of its cap as before,
+so the bytes are spread less evenly over the 18 nodes. The cause was not traced.
