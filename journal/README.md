@@ -139,6 +139,8 @@ A file describes the code of its time. The manual in [docs/](../docs) describes 
 - [A simulated year](simulated-year.md)
 - [S3 compatibility](s3-compatibility.md)
 - [Fault tests on real processes](fault-tests.md)
+- [The short test tier](short-tests.md)
+- [Fixtures of format level 4](format-fixtures.md)
 - [A simulated cluster](simulated-cluster.md)
 - [The load generator](load-generator.md)
 - [The baseline](baseline.md)
