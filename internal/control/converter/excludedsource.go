@@ -38,7 +38,7 @@ func (current *volumeBuild) selectSkippedRows(ctx context.Context) shard.Ranges 
 	return planner.SelectSkippedRows(volume, clusterMap, current.rows)
 }
 
-// rebuildBlocks is storage.Client.RebuildBlocksOnNode. It gives the blocks that builder cannot decode to a node
+// rebuildBlocks is shardclient.Client.RebuildBlocksOnNode. It gives the blocks that builder cannot decode to a node
 // that reaches the excluded sources, because a source with IsDown gets one attempt with a short timeout.
 func (runner *stepRunner) rebuildBlocks(
 	ctx context.Context, builder topology.Peer, layout storage.BuildLayout, usedSlots int, ranges shard.Ranges,

@@ -116,7 +116,7 @@ func ListRowMembers(
 	})
 }
 
-// punchForeignBlocks turns the storage.ForeignBlocks of a live extent into erasures, and adds their shards to findings.
+// punchForeignBlocks turns the foreign blocks of a live extent into erasures, and adds their shards to findings.
 // A build knows no extents, and would otherwise copy those blocks or compute parity from them.
 func (verifier *Verifier) punchForeignBlocks(
 	ctx context.Context, volume *volumemeta.Volume, extent shard.Extent, findings planner.Findings,

@@ -25,7 +25,7 @@ type builder struct {
 	memory *budget.Pool
 }
 
-// RegisterBuilder makes server answer BuildRow with client, which comes from shardclient.NewThrottledClient.
+// RegisterBuilder makes server answer BuildRow with client, which comes from shardclient.NewThrottled.
 func RegisterBuilder(server *rpc.Server, client *shardclient.Client) {
 	buildMethod.Handle(server, (&builder{client: client, memory: budget.NewPool(rowMemoryBytes)}).buildRow)
 }

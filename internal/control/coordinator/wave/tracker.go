@@ -54,7 +54,7 @@ const (
 	GetProgress tablet.Method[metadata.Empty, Progress] = "coordinator.GetWaveProgress"
 )
 
-// StateRequest holds the parameters of reconfig.SetState.
+// StateRequest holds the parameters of SetState.
 type StateRequest struct {
 	State   cluster.WaveState
 	Cohorts []string
