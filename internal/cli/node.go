@@ -33,7 +33,7 @@ func setNodeAction(
 ) *cobra.Command {
 	var selector cluster.NodeSelector
 	command.Use += " [NAME...]"
-	command.Flags().StringSliceVar(&selector.Hosts, "host", nil, "select the nodes whose address has this `host`")
+	command.Flags().StringSliceVar(&selector.Hosts, "host", nil, "select the nodes of this `host`")
 	command.Flags().StringSliceVar(&selector.Racks, "rack", nil, "select the nodes of this `rack`")
 	command.Flags().StringSliceVar(&selector.Cohorts, "cohort", nil, "select the nodes of this `cohort`")
 	setAdminAction(command, requestTimeout, func(ctx context.Context, client *admin.Client) error {
