@@ -152,6 +152,7 @@ A file describes the code of its time. The manual in [docs/](../docs) describes 
 - [Design review of the cluster layer (model-run)](design-review-cluster.md)
 - [Design review of the S3 layer (model-run)](design-review-s3.md)
 - [Operator trial](operator-trial.md)
+- [New user's trial of the shortened manual (model-run)](new-user-trial.md)
 - [A deadlock in tests that clone a running disk](deadlock-of-cloned-test-disks.md)
 - [The black-box scripts whose set-up no longer applies](black-box-scripts.md)
 - [Check of the promises with commit batches, hash slots and encryption](commit-batch-check.md)

@@ -455,3 +455,188 @@ The model omits bad batches and latent sector errors, so its figures compare pro
 
 `restripe status` shows, from the actual placement, how many further losses the data survives after that of a rack (`after_rack_loss` in the JSON).
 
+
+## Local clusters
+
+Without `--detach`, `dev up` stays in the foreground and stops the nodes on Ctrl-C. A killed node stays down until `start-node` or `dev up`.
+`start-node` accepts an old, empty or missing node directory, formats an empty one, needs no quorum, and returns when the node listens on its ports.
+
+| Flag | Default | Meaning | Can change |
+|---|---|---|---|
+| `--nodes`, `--racks` | 18, 6 | Node i is in rack i mod racks. The first 18 nodes have the metadata role | no |
+| `--cohorts` | 1 | Each cohort is a range of consecutive nodes | no |
+| `--gateways` | 3 | The first nodes serve S3 | no |
+| `--s3-domain` | localhost | The gateways also serve `BUCKET.DOMAIN` | at a node's next start |
+| `--base-port` | 9000 | One loopback port per gateway, then one per node | no |
+| `--tls` | off | The gateways serve HTTPS | no |
+| `--link-bandwidth` | 10Gbit | Each node's link, to which the caps refer | at a node's next start |
+| `--node-capacity` | the file system | Limit on each node's shard files | at a node's next start |
+
+`dev up` also takes the cluster settings. On an existing directory it resumes with the stored options and the cluster's current settings, applies the flags that
+you pass, refuses those that cannot change, and starts only the nodes that are not running.
+
+| Path in the directory | Content |
+|---|---|
+| `cluster.json` | S3 endpoints and keys, `ca_file` with `--tls`, `admin_config`, and each node's name, rack, cohort, roles, `pid`, `directory` and `shard_directory`. `pid` is the node's latest process, which may have exited |
+| `admin.yaml` | The file for `--config` |
+| `n00/`, `n00/shards/` | All state of a node; its shard files |
+| `config/`, `credentials/`, `logs/` | One file per node, and an access log per gateway |
+| `tls/` | The gateways' certificate and its authority |
+
+## Deployment directories
+
+A comment begins with `#` at the start of a line or after a space. Values are literal: quotes, `~`, variables and patterns are refused, as are a disk that is listed twice, a malformed IPv4 address, and two racks or cohorts that differ only in letter case.
+
+It also keeps your edits of the files in `deployment/hosts`, such as `capacity`, until the list or a flag changes the same key. It names each edit that it keeps or replaces, and drops comments.
+Only the list sets `name`, `host`, `address`, `directory`, `credentials_file` and `seeds`. `deployment/generated.json` records what was not edited; in a directory of an earlier release, the first run keeps only keys that it would not set.
+
+## Failure data
+
+The cluster counts its own disk-days and failures, and keeps 2 years of them. A failure is a node that is lost with a failed disk, that returns with an
+empty directory, that is removed while down, or that has not answered for 7 days. A node that returns with its data, or that was drained first, is none. Neither is the empty directory that stood in for it.
+
+A directory or `.zip` archive contributes every file with those columns, also `.gz` files, and the command names the others.
+Other columns and models are ignored, with a warning if a model resembles a selected one. Nothing is stored if any row is invalid. Dates such as `01/02/2026` need `--date-order dmy` or `mdy`.
+A repeated day replaces the earlier import of that day and model, so pass all files of one day together. `--replace` first deletes the cohort's earlier imports.
+
+## Dry runs, windows and the history of waves
+
+The advice and the dry runs of waves and drains estimate durations alike, from the caps and the disks. A disk's rate is measured in its latest conversion, repair or drain, beside the clients of that time.
+Until one disk of a cohort has that, a hard disk is taken to read 115 MB/s and write 46, and another disk to be no limit. Overloaded nodes, and caps under 1 MB/s, make the work take longer.
+`min_duration_seconds` in the JSON is the least time in which the caps allow the transfers, given where the shards are.
+A wave that transfers almost nothing, such as a merge, gets no estimate, and its `duration_seconds` is only a lower bound.
+
+A dry run that does not fit has `space_shortfalls` in its JSON. It assumes that no shard moves and nothing more is written. Each `convert --verify` starts a new wave, in which no earlier scrub counts.
+
+`restripe convert history [--json]` lists the reports of the last 1,000 waves, the latest first. A wave is `superseded` if the next one took over its remaining volumes.
+
+Outside the window no conversion begins, and builds stop after their batch and keep their progress. The wave's state is `waiting`, with `resumes_at`, and `convert --wait` keeps waiting.
+A dry run, the advice and the dashboard's time left include the closed hours.
+
+- The window follows the zone's wall clock, so daylight saving time can make one night an hour shorter or longer.
+
+## The dashboard and status
+
+| Flag | Default | Meaning |
+|---|---|---|
+| `--listen` | 127.0.0.1:7090 | An address that is not loopback needs `--certificate`. Otherwise use `ssh -L 7090:127.0.0.1:7090` |
+| `--certificate`, `--key` | plain HTTP | PEM files for HTTPS, which are reloaded when they change |
+| `--token-file` | a new token at each start | Holds the token that all data needs. It is created if missing. To revoke the token, delete the file and restart |
+| `--interval` | 5s | Time between polls. The charts hold the last 360, in memory |
+
+- Bandwidth, time left and read p99 cover the last minute. The cap is the sum over the wave's storage nodes that are up.
+- A wave's percentage is the larger of its converted share and its share of the minimum network bytes.
+  The time left also follows the count of volumes, which covers the last commits, and includes the closed hours of the conversion window.
+- Racks that are down head the problems. The 12 waves before the latest are listed below the cohorts.
+- Read p99 is the time to the first body byte of GetObject, interpolated in the sum of the gateways' histograms.
+- While an object tablet does not answer, the totals have its last known figures and the cohorts are not shown.
+- If the root tablet or the dashboard's process does not answer, the page turns grey and gives the reason and the age of its data.
+
+A disk can refuse new files or writes although bytes are free: for lack of inodes, over a quota, or in an immutable directory. `status` warns with the node and the error,
+which `--json` has in the node's `disk_refusals`. The state ends within seconds of its cause.
+
+| Disk | While it refuses writes | Once it is read-only |
+|---|---|---|
+| Shards | It counts as full, also below 128 free inodes. It serves reads, and gets no new volumes | The node is down with a failed disk |
+| Journal | Small writes sync their shard files, which is slower | The same |
+| Metadata | It counts as full, also below 64 free inodes | The node exits |
+
+## Usage and limits
+
+A customer's totals also cover its `deleted_buckets`, and the requests that name no bucket or are refused. In CSV, the column `scope` says whether a row
+is a `customer`, a `bucket` or a `deleted-bucket`.
+
+| Figure | Accuracy |
+|---|---|
+| Stored bytes and counts | Exact, through crashes, range transfers and restores. `usage` waits for every tablet, and fails at `--timeout` with the names of those that are missing. `--partial` prints what is known, with a `gap`. The tablets are not read at one instant, so a request that runs meanwhile may be counted in part |
+| After an upgrade or a restore | Each tablet first counts its objects in the background, with at most half a core per server. Quotas and byte-hours follow once all have finished |
+| Byte-hours | No interval is lost or charged twice. A new leader of the root charges the time since its predecessor's last write at the current size: up to a minute, or 50 minutes with 100,000 buckets. So does a restore for the time since its backup |
+| Requests and traffic | Never counted twice. A gateway reports up to 1,000 buckets every 5 seconds, and its crash loses what it has not reported. A restore loses the activity since its backup |
+
+| Limit | Covers | Above it |
+|---|---|---|
+| `--request-rate` | Authorized requests per second | A request waits for up to 5 seconds, and then gets 503 `SlowDown` |
+| `--bandwidth` | Object bytes of uploads and downloads together, without listings and server-side copies | Transfers slow down |
+
+Both hold for the whole cluster. Each gateway starts with an equal share, and the shares follow the demand within about a second.
+
+## Keys and HTTPS
+
+An imported secret needs at least 8 characters. A gateway with a certificate serves only HTTPS, with TLS 1.2 or 1.3.
+Only their owner can read credentials, `cluster.json`, logs and the data in a node's directory. If the output of `init` or
+`key create` is redirected to a file, the command restricts that file too.
+
+## Audit events
+
+`audit --json` prints `events` and `deleted_count`.
+
+| Field | Meaning |
+|---|---|
+| `sequence` | Counts the events from 1, without gaps |
+| `time` | Cluster time, in UTC |
+| `caller`, `caller_serial`, `caller_address` | Name and serial number of the caller's certificate, and the address of its connection |
+| `method` | The call, such as `access.CreateKey`, `coordinator.SetIntents` for a change of nodes, or `tablet.export` for `metadata backup` |
+| `arguments` | The request. Secrets and binary values are `[redacted]`. A change of settings or nodes lists only what differs, as `expected` and `next`. Above 8 KiB, `truncated` holds the beginning |
+
+An operator's configuration names the master key of the directory, which `metadata backup` and `restore` check. Adjust `master_key_file` if you move the files.
+
+## Master keys
+
+The first activation encrypts the existing S3 secrets. About 3 minutes after an activation, or after its next start, each member of the root tablet rewrites the files that held
+plaintext secrets or keys under the earlier master key, and logs `erased the overwritten records`. Earlier backups, former members and the free blocks of disks may still have them, so replace the keys that matter.
+
+| Command | Check |
+|---|---|
+| `deploy` | It creates a master key only for a new cluster, and fails if `master.key` lacks a key that a host's directory has |
+| `metadata backup` | It writes the backup, and then fails unless the administrator's file opens it |
+| `metadata verify` | It fails unless `--master-key-file`, or else the file of the configuration, opens the backup. With neither it says so. Use it to test your copy |
+| `metadata restore` | It changes nothing unless the administrator's file opens the backup |
+| `encryption add-master-key`, `activate` | They refuse a file that lacks the cluster's master key |
+
+## Import
+
+The command stops after 100 failures in a row, and `--json` lists the first 100 failed keys.
+
+- **It can be interrupted and repeated.** It keeps no state, and compares the listings of both buckets. An interrupted version starts again, and its unfinished upload expires.
+- **Bytes are checked against the source's ETag before they are committed.** If the ETag is no MD5 digest, or the source does not tell the sizes of the parts, the copy is read back and compared instead. A copy that fails that comparison stays, and must be deleted.
+- **It never deletes a version or hides a newer one.** A version that would have to go below one that the target already has fails its key. Versions that only the target has are counted, and stay.
+- The target is created if it is missing, and gets the source's versioning, Object Lock and default retention if it lacks them. That default does not apply to imported versions.
+
+## Upgrades
+
+| `state` in `--json` | Meaning | `upgrade finalize` |
+|---|---|---|
+| `finalized` | No node supports a later level than `active_level`. Releases of the same level can be mixed freely | Changes nothing |
+| `mixed` | Only some nodes do | Fails, and names a node that does not |
+| `ready` | All nodes support `available_level` | Activates that level |
+| `finalizing` | The nodes are storing `required_level` | Waits until that level is active |
+
+A node that is down counts with the release that it last ran, and a lost one does not count. A finalization continues if its command is interrupted, and survives the restore of an older backup.
+It waits for each node that is up to store the level, and names one that does not.
+
+A node that reaches no seed within 5 seconds, and whose directory is empty or has missed the finalization, starts with the formats that it knows. The other nodes refuse its connections, and it exits once a seed answers.
+`status` shows a running node of a release without levels as `down: incompatible release`.
+
+## `restripe bench`
+
+The keys and the region come from `AWS_ACCESS_KEY_ID`, `AWS_SECRET_ACCESS_KEY` and `AWS_REGION`, and a private authority from `AWS_CA_BUNDLE`.
+The content is an AES-CTR key stream, so it cannot be compressed or deduplicated. Objects above 24 MiB are uploaded in parts
+of 12 MiB, with one more in flight per 128 MiB of the object, up to 8. The three commands continue after a failed object, and then exit with 1.
+
+`run` exits with 1 after a wrong answer, if no request succeeded, or if the read-back or clean-up fails. Misses alone do not fail it.
+
+`check` runs `--concurrency` workers (4) per endpoint for `--duration` (1m), or until SIGINT or SIGTERM. `--interval` sets the time between each worker's requests.
+
+| Share | Requests |
+|---|---|
+| 70% | Puts, deletes, and whole and ranged gets of `--keys` (64) Zipf-distributed keys under `hot/`. Sizes reach 28 MiB, or `--max-size` |
+| 10% | Puts of new keys under `once/`, of at most 64 KiB |
+| 20% | Ranged gets of the data set, if one is given |
+
+Four more workers check versions and conditional writes in the versioned bucket `BUCKET-versions`, unless you pass `--versioned=false`.
+At each `--interval`, or else ten times a second, they send overlapping conditional puts, deletes, reads by version ID and version listings for one key.
+
+It continues through an outage of any or all endpoints. It accepts that a write without an answer takes effect at any later time, or never, so it does not test the bound on failed writes. At the end it reads
+every hot key, version and acknowledged new key, and checks the history of each hot or versioned key for linearizability. It exits with 1 after a wrong answer,
+if a final read is still refused after `--retry-timeout`, or if no put was acknowledged. It also lists the 10 slowest successful requests.
+It leaves its keys in the bucket, and does not read the whole data set: run `verify` for that.
