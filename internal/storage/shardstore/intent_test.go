@@ -3,6 +3,7 @@ package shardstore_test
 import (
 	"errors"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -121,17 +122,17 @@ func TestFirstWriteSyncsDirectoryOnceAndDeletionRemovesIntent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		devices := newDeviceSet()
 		store := openStore(t, devices.getOptions())
-		syncCount := 0
+		var syncCount atomic.Int64
 		devices.disk.SetInjector(func(operation memfs.Operation, _ string) error {
 			if operation == memfs.OperationSyncDirectory {
-				syncCount++
+				syncCount.Add(1)
 			}
 			return nil
 		})
 		for index, blockIndex := range []int64{0, regionBlocks} {
 			require.NoError(t, writeBlocks(clientContext, store, dataID, shard.NewRanges(blockIndex, 1)))
 			require.NoError(t, writeBlocks(clientContext, store, dataID, shard.NewRanges(blockIndex+1, 1)))
-			require.Equal(t, index+1, syncCount)
+			require.EqualValues(t, index+1, syncCount.Load())
 			require.Equal(t, index+1, deviceSet{disk: devices.disk.Clone()}.countIntents(t))
 		}
 		require.NoError(t, store.Delete(dataID))

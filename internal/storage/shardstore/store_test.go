@@ -174,14 +174,21 @@ func TestOpenFilesAreBounded(t *testing.T) {
 func TestLargeRangesUseFewCallsAndAreCountedByClass(t *testing.T) {
 	fileSystem := memfs.New()
 	store := openStore(t, newMemoryOptions(fileSystem))
-	callCounts := map[memfs.Operation]int{}
-	fileSystem.SetInjector(func(operation memfs.Operation, _ string) error { callCounts[operation]++; return nil })
+	callCounts := map[memfs.Operation]*atomic.Int64{
+		memfs.OperationWrite: {}, memfs.OperationSync: {}, memfs.OperationRead: {},
+	}
+	fileSystem.SetInjector(func(operation memfs.Operation, _ string) error {
+		if count := callCounts[operation]; count != nil {
+			count.Add(1)
+		}
+		return nil
+	})
 	ranges := shard.NewRanges(100, 1024)
 	require.NoError(t, writeBlocks(conversionContext, store, dataID, ranges))
 	require.NoError(t, readBlocks(scrubContext, store, dataID, ranges))
-	require.Equal(t, 3, callCounts[memfs.OperationWrite])
-	require.Equal(t, 1, callCounts[memfs.OperationSync])
-	require.Equal(t, 2, callCounts[memfs.OperationRead])
+	require.EqualValues(t, 3, callCounts[memfs.OperationWrite].Load())
+	require.EqualValues(t, 1, callCounts[memfs.OperationSync].Load())
+	require.EqualValues(t, 2, callCounts[memfs.OperationRead].Load())
 
 	expectedCounts := map[qos.Class][2]int64{
 		qos.ClassConversion: {0, 1024 * (4096 + 16)},
