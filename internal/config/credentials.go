@@ -38,7 +38,8 @@ func IssueCredentials(directory string, nodes []Server) error {
 	}
 	for _, holder := range append(slices.Clip(nodes), admin) {
 		existing, err := rpc.LoadCredentials(holder.CredentialsFile)
-		if err == nil && slices.Equal(existing.GetRoles(), slices.Sorted(slices.Values(holder.Roles))) {
+		if err == nil && existing.Describe().Name == holder.Name &&
+			slices.Equal(existing.GetRoles(), slices.Sorted(slices.Values(holder.Roles))) {
 			continue
 		}
 		if err := issuer.IssueFile(holder.CredentialsFile, holder.Name, holder.Roles...); err != nil {
