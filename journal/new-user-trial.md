@@ -25,7 +25,7 @@ The server's file was read by `format`, which prints few of its values.
 
 | Finding | Change |
 |---|---|
-| `deploy` does not remember its flags. Repeated without `--s3-certificate`, it returned the gateways' files to plain HTTP. Three procedures said only "deploy again" | The guide has a section on it, to which they link |
+| `deploy` does not remember its flags. Repeated without `--s3-certificate`, it returned the gateways' files to plain HTTP. Three procedures said only "deploy again" | It now stores them. Refusing only the loss of HTTPS would have left `--link-bandwidth`, and so the caps, to be reset |
 | After a metadata host left the list, `deploy` gave its role to another host and changed every `seeds`, without saying so | That section says what to copy and restart |
 | `deploy` keeps the directory of a host that has left the list | Documented |
 | `metadata backup` does not create the parent directory, so the guide's command failed | The example creates it |

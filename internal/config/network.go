@@ -26,8 +26,11 @@ func (network *Network) UnmarshalText(text []byte) (err error) {
 // Networks is a list of networks. As a flag it is separated by commas, and can be repeated.
 type Networks []Network
 
-// Set implements pflag.Value.
+// Set implements pflag.Value. An empty text adds no network.
 func (networks *Networks) Set(text string) error {
+	if text == "" {
+		return nil
+	}
 	for field := range strings.SplitSeq(text, ",") {
 		var network Network
 		if err := network.UnmarshalText([]byte(field)); err != nil {

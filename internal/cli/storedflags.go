@@ -1,0 +1,63 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/spf13/pflag"
+
+	"restripe/internal/base/statefile"
+)
+
+// storedFlags holds the arguments of a command's flags by name, so that a later run in the same directory keeps those
+// that it omits.
+type storedFlags map[string][]string
+
+var storedFlagsFile = statefile.Format[storedFlags]{FileName: "flags.json", Version: 1}
+
+// recordingValue adds each argument of its flag to stored.
+type recordingValue struct {
+	pflag.Value
+	name   string
+	stored storedFlags
+}
+
+func (value recordingValue) Set(argument string) error {
+	value.stored[value.name] = append(value.stored[value.name], argument)
+	return value.Value.Set(argument)
+}
+
+// recordFlags returns the map that receives the arguments of all flags that flags has now.
+func recordFlags(flags *pflag.FlagSet) storedFlags {
+	stored := storedFlags{}
+	flags.VisitAll(func(flag *pflag.Flag) { flag.Value = recordingValue{flag.Value, flag.Name, stored} })
+	return stored
+}
+
+// restoreFlags sets each flag that the command line omits to its arguments in directory, and returns those flags.
+func restoreFlags(flags *pflag.FlagSet, directory string) (restored []string, err error) {
+	previous, err := storedFlagsFile.Load(vfs.Default, directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w; delete that file, and pass all flags again", err)
+	}
+	for _, name := range slices.Sorted(maps.Keys(previous)) {
+		if flags.Changed(name) {
+			continue
+		}
+		for _, argument := range previous[name] {
+			if err := flags.Set(name, argument); err != nil {
+				return nil, fmt.Errorf("%s in %s: %w", storedFlagsFile.FileName, directory, err)
+			}
+			restored = append(restored, fmt.Sprintf("--%s=%s", name, argument))
+		}
+	}
+	return restored, nil
+}
+
+func (stored storedFlags) saveFlags(directory string) error {
+	return storedFlagsFile.Save(vfs.Default, directory, stored)
+}
