@@ -49,7 +49,21 @@ Dropping all zero pages from the cache was rejected, because disk images would t
 A background write reads the checksum page that its predecessor has dropped from the cache, which costs 1.8% of the disk's time. Keeping that page left 27% of the written bytes cached, and made a later write of 4 KiB dirty 3 MiB:
 the kernel drops only whole folios, and those span segments. The read now passes the gate instead.
 
+## 10,000 reads per seed
+
+These runs are of ebb20e5, with uniform content. Every run finished, and no request failed. Times are in ms.
+
+| Journal on | Seed | Runs | Reads | Read p50, p99 | Reads over 50 ms | Slowest | Put p50, p99 |
+|---|---|---|---|---|---|---|---|
+| The disk | 1 | 24 | 10,422 | 20.6, 42.7 | 26 | 299 | 35.0, 95.0 |
+| The disk | 2 | 22 | 10,014 | 21.8, 44.6 | 38 | 318 | 34.6, 86.6 |
+| The disk | 3 | 23 | 10,205 | 21.4, 44.5 | 34 | 282 | 36.3, 95.7 |
+| Flash | 1 | 5 | 1,808 | 19.0, 40.5 | 3 | 287 | 4.7, 31.9 |
+| Flash | 2 | 7 | 2,704 | 20.2, 41.9 | 4 | 193 | 4.6, 25.5 |
+| Flash | 3 | 5 | 1,834 | 20.3, 45.7 | 7 | 285 | 4.7, 22.0 |
+
+**Without flash, the target is met.** An earlier 11 runs per seed had given 42.9, 44.7 and 44.0 ms, and flash 40.2, 41.5 and 43.5 ms over about 1,500 reads each. The slowest reads were not traced.
+
 ## Not measured
 
-The target asks for 10,000 reads per seed, which is 25 runs of two minutes each. With write intents on every journal, 11 runs per seed gave 42.9, 44.7 and 44.0 ms over 4,922, 4,509 and 5,084 reads.
-Flash gave 40.2, 41.5 and 43.5 ms over about 1,500 each, before the shared sync. Sparse content was not repeated. No physical hard disk was used. A drive's own queue reorders requests, which the gate gives up, and the model does not have.
+With flash, no seed has the 10,000 reads that the target asks for, which take an hour of a core each. Sparse content was not repeated. No physical hard disk was used. A drive's own queue reorders requests, which the gate gives up, and the model does not have.
