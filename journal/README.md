@@ -82,6 +82,7 @@ A file describes the code of its time. The manual in [docs/](../docs) describes 
 - [Hash slots for ascending keys](hash-slots.md)
 - [Commands run on the leader only](commit-batches.md)
 - [Confirming reads](read-confirmation.md)
+- [Lookups that do not depend on one server](leaderless-lookups.md)
 
 ## Control plane and scale
 
@@ -96,6 +97,9 @@ A file describes the code of its time. The manual in [docs/](../docs) describes 
 - [Waves on 42 to 1,000 machines](scale-machines.md)
 - [The cohort run with the new wave engine](cohort-run.md)
 - [The script of the site run](site-run.md)
+- [Where the time of the site run goes](time-breakdown.md)
+- [The tails of waves and of `gc` at the site](wave-tail.md)
+- [Figures at scale of earlier versions](scale-figures.md)
 
 ## Requests
 
@@ -113,6 +117,7 @@ A file describes the code of its time. The manual in [docs/](../docs) describes 
 - [Layout of versions, and a bucket's configuration](versions.md)
 - [The CPU time of puts and gets outside the tablets](request-cost.md)
 - [Where the time of a request goes](request-timing.md)
+- [Three suspected regressions of requests](request-regressions.md)
 
 ## Customers and operators
 
@@ -127,6 +132,12 @@ A file describes the code of its time. The manual in [docs/](../docs) describes 
 - [Where the dashboard and the metrics are served](dashboard.md)
 - [Input files as people save them](input-files.md)
 - [Rolling upgrades](rolling-upgrades.md)
+
+## Layout of the code
+
+- [The components of a tablet's leader](control-components.md)
+- [The components of the map, the coordinator and the administrator's client](coordinator-components.md)
+- [The packages of the gateway](gateway-layout.md)
 
 ## Detailed rules
 
@@ -156,3 +167,5 @@ A file describes the code of its time. The manual in [docs/](../docs) describes 
 - [A deadlock in tests that clone a running disk](deadlock-of-cloned-test-disks.md)
 - [The black-box scripts whose set-up no longer applies](black-box-scripts.md)
 - [Check of the promises with commit batches, hash slots and encryption](commit-batch-check.md)
+- [Final check of the promises](final-promise-check.md)
+- [Figures of earlier versions](earlier-performance.md)
