@@ -7,7 +7,7 @@ Deleting and collecting small objects was 30% slower. The suspect was [one batch
 
 All runs are `bench/request-cost.py --sizes-kib 4 --load-mib 1280` on an otherwise idle 32-vCPU machine. The variants alternated, and a cell has three runs.
 
-## The p99 did not reproduce
+## The p99 is within the noise, or slightly worse
 
 One percent of the open loop's objects have 2 to 16 MiB, and a put of those takes 25 to 60 ms. The p99 of all 1,680 puts of a run is the 17th slowest, and about 17 are large.
 It therefore lies on the border between two distributions. The script now prints each size class.
@@ -21,7 +21,8 @@ It therefore lies on the border between two distributions. The script now prints
 | To all voters | 22.7, 23.3, 19.7 | 16.3, 19.1, 15.1 | 11.6, 9.4, 9.5 | 2,569, 2,667, 2,597 | 4,658, 5,377, 5,098 | 4.0, 3.9, 4.0 |
 | Two batches, and 2 more voters | 20.4, 30.0, 19.5 | 15.7, 23.2, 13.8 | 10.0, 14.8, 8.2 | 2,629, 2,944, 2,719 | 5,180, 5,423, 5,324 | 4.0, 4.1, 3.7 |
 
-The first run of 9f8698c had a busy host. **The suspect was wrong:** no variant moves the p99 by more than its runs differ.
+The first run of 9f8698c had a busy host. No variant moves the p99 by more than its runs differ, so the suspect is not confirmed.
+The [final runs](#final-runs) lean the other way.
 
 A second batch executes on the overlay of the first, which took about 20 lines. It gains a tenth of the closed-loop rate of one tablet, and by the medians costs 9% more CPU per put.
 It was not kept: a tablet of the site gets about 100 writes a second, and CPU time is what a wave competes for.
@@ -72,3 +73,24 @@ A small request wakes threads in several processes, and no function of restripe'
 
 It takes 51 to 52 s at e5cb8f2b, and 49 to 52 s at ebb20e5 in alternating runs. [Earlier](earlier-performance.md#the-cap) it took 39 to 44 s. The busiest node is at 85% of its cap as before,
 so the bytes are spread less evenly over the 18 nodes. The cause was not traced.
+
+## Final runs
+
+9a1e0840 alternated with 9f8698c, with the command of the performance page. Cells are the medians of server CPU ms per request, old and new, and their ratio. A delete includes its collection.
+
+| | 4 KiB | 1 MiB | 16 MiB | 64 MiB in parts |
+|---|---|---|---|---|
+| Put | 8.07, 3.84: 0.48 | 21.9, 14.9: 0.68 | 176, 138: 0.78 | 661, 498: 0.75 |
+| Get | 1.70, 1.16: 0.68 | 6.85, 6.08: 0.89 | 72.0, 65.2: 0.91 | 267, 249: 0.93 |
+| Delete | 5.62, 2.67: 0.48 | 6.86, 3.36: 0.49 | 29.0, 16.4: 0.57 | 73.6, 58.3: 0.79 |
+
+The target of 0.5 is met only by puts of 4 KiB and deletes of up to 1 MiB. Collection frees 3,121 objects of 4 KiB a second against 5,984.
+
+| p99 in the open loop, ms | 9f8698c | 9a1e0840 |
+|---|---|---|
+| Get | 9.5, 9.2, 9.6 | 11.0, 10.2, 9.3 |
+| Put | 24.4, 29.4, 20.4 | 28.6, 30.7, 22.4 |
+| Delete | 11.7, 13.9, 9.3 | 14.1, 14.3, 13.2 |
+
+Here puts and deletes are worse in each pair, by 0.4 to 4 ms, and in the first series they were better in five of six. The host was busier during the new version's runs, most of all in the first.
+A regression of a few milliseconds is thus not ruled out. The performance page's waves are of a0a5a5f1, half of its runs of `cap` of e5cb8f2b, and its hard disks of ebb20e5.
