@@ -93,3 +93,7 @@ Simulated splits on 12 hosts of 12 nodes with that cap, one run each but the fir
 Hosts whose senders were saturated still ran a batch on nearly every node, because the limit of 8 transfers per node is hardly reached on 30 nodes. On 10 simulated hosts of 30, limits of 8, 5 and 3 gave 87, 87 and 86%.
 
 Nothing was kept. The promise that no second exceeds the cap at either end costs about 4 points at the sender alone, and no variant within it gained more than the noise.
+
+## The second table
+
+Question: with the changes that the first table has prompted, are the tails gone, and what limits each phase next? Only the same size has the unequal tablets and the stalled machines that caused them.
