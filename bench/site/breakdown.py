@@ -11,6 +11,7 @@ from phases import CONVERSION_CAP, REPAIR_CAP
 
 # A storage machine has finished once it has moved this share of its bytes. The rest are polls and keep-alives.
 FINISHED_SHARE = 0.995
+MAX_SAMPLE_INTERVAL = 2.5
 # The first pattern that matches a goroutine of a storage machine gives the state of that machine.
 STORAGE_STATES = {
     "own cap": r"paceBurst|reserveBurst|waitForDebt",
@@ -120,7 +121,7 @@ class Work:
 
     def __init__(self, breakdown, phase, traffic_class):
         self.storage, self.metadata = breakdown.storage, breakdown.metadata
-        self.phase, self.traffic_class = phase, traffic_class
+        self.traffic_class, self.is_merge = traffic_class, phase["name"].endswith("merge")
         self.label = phase["label"] + (f", {traffic_class}" if phase["name"] == "rack-loss" else "")
         self.start, self.end = phase["action_start_time"], phase["end_time"]
         if phase["name"] == "rack-loss":
@@ -131,7 +132,6 @@ class Work:
             self.start, self.end = min(times, default=self.start), max(times, default=self.end)
         elif traffic_class == "conversion":
             self.start, self.end = (parse_time(phase["wave"][key]) for key in ("started_at", "ended_at"))
-        self.is_merge = phase["name"].endswith("merge")
         self.is_capped = not phase["name"].startswith("uncapped")
         self.link_rate = breakdown.site.link_mbit * 1e6 / 8
         self.cap_rate = self.link_rate * (REPAIR_CAP if traffic_class == "repair" else CONVERSION_CAP)
@@ -140,13 +140,14 @@ class Work:
         self.metadata_ends = {machine: self.find_metadata_end(machine) for machine in self.metadata}
 
     def list_steps(self, machine):
-        return [step for step in machine.volume_steps
-                if self.start <= step["time"] <= self.end and step["class"] == self.traffic_class]
+        """The retirements of a merge have the class control."""
+        return [step for step in machine.volume_steps if self.start <= step["time"] <= self.end
+                and (step["class"] == self.traffic_class or self.is_merge and step["action"] == "retire")]
 
     def count_bytes(self, machine, end=None):
         """A merge sends no shard bytes, and its part on a storage machine is the samples that a retirement reads."""
         names = [get_disk_counter(self.traffic_class, "read")] if self.is_merge else self.network_counters
-        return sum(machine.get_increase(name, self.start, end or self.end) for name in names)
+        return sum(self.get_increase(machine, name, end) for name in names)
 
     def find_storage_end(self, machine):
         threshold = FINISHED_SHARE * self.count_bytes(machine)
@@ -160,9 +161,13 @@ class Work:
         return max((sample["time"] for sample in machine.select_samples(self.start, self.end)
                     if not indexes.isdisjoint(sample["goroutines"])), default=self.start)
 
+    def get_increase(self, machine, name, end=None):
+        """Begins a sample early, because the interpolation puts some of the first bytes before the start."""
+        return machine.get_increase(name, self.start - MAX_SAMPLE_INTERVAL, end or self.end)
+
     def get_link_bytes(self, machine):
         """Returns the bytes of the busier direction."""
-        return max(machine.get_increase(name, self.start, self.end) for name in self.network_counters)
+        return max(self.get_increase(machine, name) for name in self.network_counters)
 
     def get_cpu_limit(self, machines, baseline):
         """Returns the time in which the cores that the clients leave could do the work at its measured cost."""
@@ -171,10 +176,9 @@ class Work:
         return max(0, busy_share + idle_share - 1) * (self.end - self.start) / idle_share
 
     def describe_limits(self, baseline):
-        sent_bytes = get_mean(machine.get_increase(self.network_counters[0], self.start, self.end)
-                              for machine in self.storage)
-        written_bytes = get_mean(machine.get_increase(get_disk_counter(self.traffic_class, "written"), self.start,
-                                                      self.end) for machine in self.storage)
+        sent_bytes = get_mean(self.get_increase(machine, self.network_counters[0]) for machine in self.storage)
+        written_bytes = get_mean(self.get_increase(machine, get_disk_counter(self.traffic_class, "written"))
+                                 for machine in self.storage)
         network_rate = min(self.link_rate, get_mean(machine.calibration["network_rate"] for machine in self.storage))
         hardware_limits = [sent_bytes / network_rate,
                            written_bytes / get_mean(machine.calibration["disk_rate"] for machine in self.storage),
@@ -196,8 +200,7 @@ class Work:
 
     def describe_storage(self):
         end = get_quantile(self.storage_ends.values(), 0.9)
-        sent_bytes = get_mean(machine.get_increase(self.network_counters[0], self.start, end)
-                              for machine in self.storage)
+        sent_bytes = get_mean(self.get_increase(machine, self.network_counters[0], end) for machine in self.storage)
         states = sum((machine.count_storage_states(self.start, end) for machine in self.storage), collections.Counter())
         return [self.label, *self.describe_resources(self.storage, end),
                 f"{sent_bytes / (end - self.start) / (self.cap_rate if self.is_capped else self.link_rate):.0%}",
