@@ -18,7 +18,7 @@ The machines are virtual, their network is a tunnel in user space, and their spe
 - **The cap's limit** is the bytes that a machine has sent, divided by its cap: 15 MB/s, or 45 for repair. The busiest machine counts its busier direction.
 - **The hardware's limits** divide the same bytes by the bare TCP rate between all idle storage machines at once, and the written bytes by a disk's rate with syncs. The CPU limits are the core-seconds above the first baseline,
   divided by the cores that it leaves idle. They take the present cost per byte and step as given, so a better program could beat them.
-- **A storage machine has finished** at 99.5% of its bytes, and a metadata server at its last step. In `gc` the storage machines never finish, because the clients' PUTs are packed too.
+- **A storage machine has finished** at 99.5% of its bytes, and a metadata server at its last step. A merge sends nothing, so there the samples that retirements read count. In `gc` the storage machines never finish, because the clients' PUTs are packed too.
 - **A storage machine's state** is the first that holds for any of its 30 nodes: waiting for its own cap, a handshake's turn, its disk, or a peer. Background packing counts too, which is why a merge waits for a cap.
 - **A metadata server's sample** is divided among the states of its workers.
 
@@ -28,13 +28,13 @@ The machines are virtual, their network is a tunnel in user space, and their spe
 
 | Phase | Took, s | Cap's limit: mean, busiest | Hardware: network, disk, storage CPU, metadata CPU | Took / limit | Storage machines done: 50, 90, 100% | Metadata servers done |
 |---|---|---|---|---|---|---|
-| Split of 186 GiB | 166 | 68, 78 | 10, 2, 33, 16 | 2.5 | 92, 95, 98 | 95, 99, 156 |
-| Split, no cap | 148 | | 11, 2, 12, 11 | 12 | 86, 138, 142 | 17, 22, 145 |
-| Merge | 128 | | 0, 0, 7, 9 | 15 | 92, 120, 126 | 5, 22, 121 |
-| Merge, no cap | 70 | | 0, 0, 4, 7 | 11 | 66, 68, 68 | 9, 26, 67 |
-| Split through a rack loss | 212 | 75, 89 | 12, 2, 44, 31 | 2.8 | 184, 192, 194 | 157, 172, 208 |
-| Its repair, from second 68 | 88 | 17, 39 | 8, 0, 24, 20 | 3.7 | 72, 80, 87 | 61, 84, 88 |
-| `gc` | over 600 | 82, 341 | 12, 2, 41, 33 | over 7 | | 159, 445, over 600 |
+| Split of 186 GiB | 163 | 68, 78 | 10, 2, 33, 16 | 2.4 | 90, 93, 97 | 93, 97, 154 |
+| Split, no cap | 146 | | 11, 2, 12, 11 | 12 | 85, 137, 141 | 16, 21, 144 |
+| Merge | 125 | | 0, 0, 7, 9 | 14 | 92, 119, 121 | 18, 29, 125 |
+| Merge, no cap | 68 | | 0, 0, 4, 7 | 11 | 66, 66, 68 | 9, 26, 67 |
+| Split through a rack loss | 210 | 75, 89 | 12, 2, 44, 30 | 2.8 | 182, 191, 193 | 157, 172, 207 |
+| Its repair | 88 | 17, 39 | 8, 0, 20, 16 | 4.5 | 72, 80, 87 | 61, 84, 88 |
+| `gc` | over 600 | 83, 342 | 13, 2, 41, 33 | over 7 | | 159, 445, over 600 |
 
 Shares of the time in %, until 90% had finished:
 
@@ -42,8 +42,8 @@ Shares of the time in %, until 90% had finished:
 |---|---|---|---|---|---|
 | Split | 41, 14, 15 | 71 | 96, 0, 0, 3, 0 | 45, 15, 13 | 4, 4, 1, 88, 1, 3 |
 | Split, no cap | 22, 16, 8 | 5 of the link | 0, 0, 6, 11, **83** | 48, 16, 17 | 23, 0, 2, 41, 6, 28 |
-| Merge | 19, 14, 6 | 0 | 26, 3, 1, 17, 52 | 49, 15, 19 | 24, 47, 2, 10, 3, 15 |
-| Merge, no cap | 19, 16, 8 | 0 | 0, 0, 3, 3, 94 | 47, 15, 16 | 36, 0, 3, 5, 3, 54 |
+| Merge | 19, 14, 6 | 0 | 26, 3, 1, 17, 52 | 48, 16, 18 | 21, 37, 1, 18, 3, 20 |
+| Merge, no cap | 19, 16, 8 | 0 | 0, 0, 3, 3, 94 | 47, 15, 17 | 36, 0, 2, 5, 3, 54 |
 | Rack loss | 34, 17, 14 | 39 | 72, 3, 1, 18, 6 | 47, 17, 15 | 6, 3, 1, 79, 2, 9 |
 | Its repair | 35, 17, 14 | 21 | 71, 4, 1, 23, 1 | 48, 18, 16 | 8, 0, 1, 80, 3, 7 |
 | `gc` | 21, 14, 5 | 14 | 30, 5, 1, 31, 33 | 41, 16, 12 | 3, 0, 1, 62, 2, 32 |
@@ -75,7 +75,7 @@ No request was refused or wrong, and the histories were linearizable. The read-b
 Wrong guesses: the earlier journals blamed the split's tail on volumes that wait for a seal, and the duration of `gc` on a node's own cap. The disks and the pacer limit nothing: it allowed 97 to 100% of the caps.
 In its first 8 s the split without a cap sent 81 MB/s per machine, 85% of bare TCP.
 
-The probe itself had a fault. Its answers, 0.4 MB/s in bursts, counted as control traffic, for which the cap leaves twice as much room. The steady 83% of the cap in this run is therefore too low. It now uses the class `local`.
+The probe itself had a fault. Its answers, 0.4 MB/s in bursts, counted as control traffic, for which the cap leaves twice as much room. The steady 83% of the cap in this run is probably 2 points too low. It now uses the class `local`.
 
 ## The steady rate of a capped split
 
@@ -97,3 +97,68 @@ Nothing was kept. The promise that no second exceeds the cap at either end costs
 ## The second table
 
 Question: with the changes that the first table has prompted, are the tails gone, and what limits each phase next? Only the same size has the unequal tablets and the stalled machines that caused them.
+
+8078af88, on other machines of the same sizes. The hypervisor took 17% of the mean machine's time, and up to 70%. Bare TCP carried 88 MB/s on the median machine, and disks wrote 261 MB/s.
+The changes are builders on all hosts, fewer turns of the budget per volume, steal time discounted in the budget and [the pacer](split-duration.md#steal-time-in-the-links-delay), and lookups that avoid a slow leader.
+One run of each version does not separate them from each other, or from the machines.
+
+| Phase | Took, s (before) | Cap's limit: mean, busiest | Hardware: network, disk, storage CPU, metadata CPU | Took / limit | Storage machines done: 50, 90, 100% | Metadata servers done |
+|---|---|---|---|---|---|---|
+| Split of 178 GiB | 89 (163) | 64, 75 | 10, 1, 24, 9 | 1.4 | 81, 83, 84 | 83, 85, 85 |
+| Split, no cap | 23 (146) | | 11, 2, 6, 4 | 2.1 | 12, 14, 16 | 14, 15, 20 |
+| Merge | 38 (125) | | 0, 0, 3, 6 | 6.7 | 37, 38, 38 | 19, 29, 38 |
+| Merge, no cap | 11 (68) | | 0, 0, 1, 3 | 3.7 | 9, 10, 10 | 4, 7, 9 |
+| Split through a rack loss | 129 (210) | 68, 80 | 11, 2, 34, 23 | 1.9 | 122, 126, 128 | 126, 128, 128 |
+| Its repair | 42 (88) | 15, 36 | 7, 0, 12, 9 | 2.8 | 38, 40, 42 | 39, 40, 42 |
+| `gc` | 194 (over 600) | 76, 115 | 12, 2, 24, 15 | 2.5 | | 82, 141, 189 |
+
+| Phase | Storage: CPU, stolen, disk | Sending, of the cap | Waiting for: own cap, handshake, disk, peer, a job | Metadata: CPU, stolen, disk | Waiting for: budget, pacing, commit, builders, other calls, a job |
+|---|---|---|---|---|---|
+| Split | 38, 17, 17 | 77 | 96, 1, 0, 2, 0 | 41, 18, 15 | 0, 5, 0, 89, 1, 4 |
+| Split, no cap | 47, 14, 30 | 50 of the link | 0, 0, 43, 46, 11 | 49, 12, 17 | 4, 0, 2, 73, 8, 13 |
+| Merge | 20, 19, 9 | 0 | 28, 5, 2, 9, 55 | 46, 15, 18 | 1, **56**, 2, 11, 4, 25 |
+| Merge, no cap | 22, 20, 18 | 0 | 0, 0, 11, 2, 87 | 59, 14, 21 | 18, 0, 20, 3, 26, 33 |
+| Rack loss | 36, 17, 15 | 54 | 87, 2, 0, 10, 1 | 46, 15, 15 | 0, 6, 1, 85, 4, 4 |
+| Its repair | 38, 17, 16 | 37 | 79, 4, 1, 16, 0 | 49, 14, 16 | 0, 3, 1, 81, 11, 3 |
+| `gc` | 24, 18, 8 | 40 | 55, 12, 1, 8, 25 | 40, 15, 11 | 0, 0, 1, 59, 2, 37 |
+
+| Phase, p50 and p99 in ms | GET | GET p99 of each gateway | LIST | PUT | Bare TCP |
+|---|---|---|---|---|---|
+| No background work | 19, 61 | 54, 144, 41, 1,090, 48, 62, 60, 394 | 9, 33 | 49, 283 | 7, 60 |
+| `gc` | 16, 110 | 88, 125, 75, 975, 80, 94, 268, 294 | 8, 52 | 60, 793 | 7, 79 |
+| No background work | 15, 68 | 52, 83, 47, 95, 51, 67, 167, 70 | 7, 23 | 45, 231 | 6, 49 |
+| Split | 19, 159 | 108, 191, 136, 174, 96, 144, 718, 314 | 10, 55 | 78, 616 | 8, 99 |
+| Merge | 19, 83 | 67, 95, 58, 99, 53, 70, 142, 233 | 11, 38 | 70, 469 | 9, 55 |
+| Split, no cap | 16, 240 | 203, 307, 185, 332, 189, 259, 220, 448 | 8, 38 | 82, 1,287 | 7, 221 |
+| Merge, no cap | 21, 106 | 102, 130, 80, 113, 85, 84, 109, 629 | 11, 69 | 100, 940 | 9, 65 |
+| Rack loss | 16, 137 | 88, 143, 92, 172, 104, 130, 299, 533 | 10, 47 | 74, 595 | 8, 91 |
+
+Nothing was refused or wrong in these phases, the histories were linearizable, and 169,436 objects were read back without the rack. The load then rose in steps of 15 s, with a request timeout of 5 s:
+
+| Load | Answered per second | Refused or timed out, in the whole step | GET p50, p99 | Gateways' CPU, busy or stolen |
+|---|---|---|---|---|
+| 2 times | 4,481 | 0 | 28, 130 | 70% |
+| 3 times | 6,531 | 3,275, on one gateway | 34, 265 | 79% |
+| 4 times | 8,709 | 69 | 41, 301 | 81% |
+| 6 times | 11,956 | 16,654 | 4,521, 5,865 | 89% |
+| Once, 10 s later | 2,111 | 0 | 11, 47 | 44% |
+
+### Worse than before
+
+- **A split raises read p99 by a larger factor:** 2.3 instead of 1.55, although to 159 ms instead of 195. Bare TCP doubled in it too, from 49 to 99 ms, and had not in the first run.
+  The pacer's discount may be a cause, since machines with 60 to 70% steal time now keep a share of 0.91 instead of 0.76. The median gateway's steal time also rose from 4 to 12% between the two phases. This was not separated.
+- Leaders changed 1.6 times per tablet instead of 1.1, and one tablet's 17 times.
+
+### What stands in the way
+
+| Gap | Why the last are last, or what limits | Measurement | Untried |
+|---|---|---|---|
+| A split reaches 72% of its cap, and 85% while steady | The strict cap at both ends, and more work on some hosts | Hosts wait for their own cap in 96% of the samples. The busiest needs 75 s, and 90% finish within 1 s of the last. [No variant](#the-steady-rate-of-a-capped-split) gained | Credits that name the time of their use |
+| Without the cap it takes twice the limit | The tunnel, and then waiting for others | 100 to 109 MB/s per machine for 8 s, above the 88 of the bare TCP test, which thus understates the limit. The last 7 s send nothing | |
+| A merge takes 7 times its limit | Waiting: retirements are paced on purpose | All commits but 5% are done after 5 s. The last servers have 2.2 times the steps, and wait for the pacer in 83% of the tail. Unpaced, it takes 11 s, at a read p99 of 106 instead of 83 ms | |
+| Repair takes 2.8 times the mean's limit | More work: the ring concentrates it on a few racks | The busiest machine needs 36 of the 42 s at its cap | Sources chosen by the load of their racks |
+| The wave through a rack loss | The fault. Volumes with a lost slot wait for the repair delay of 30 s and their repair | Conversion falls to 9% of its cap at second 84, and ends 18 s after the repair | |
+| `gc` takes 2.5 times its limit | More work in a few tablets, whose passes run one after another | Half of the servers finish at 82 s. The last one's running moves fall from 210 to 2, and then rise to 72 again | Overlapping passes |
+| Read p99 is over 50 ms | Slower machines, now on the data path | GET p99 is 1.0 to 1.6 times that of one bare TCP transfer, and LIST's is 23 to 69 ms. No machine is the slowest call of more than an eighth of the slowest reads | A run on physical machines |
+| PUTs of 2 to 3.4 s | Not traced | All gateways, 2 to 3 s after the start of `gc`. One gateway each also had such a PUT in the three splits | |
+| 9 of 289 calls of `status` are incomplete | Slower machines, and the fault | Each lacks nodes or voters that answered late. Two fell between the rack's loss and its detection | |
