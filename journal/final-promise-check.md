@@ -1,6 +1,7 @@
 # Final check of the promises
 
 This check is model-run, by a model that wrote none of the product. Its scripts are not in the repository. The nodes were separate processes on one busy machine, so it says nothing about latency or scale.
+**On `40a74f1d` it found no loss, no wrong answer and no refusal within the tolerance. One script of costs by node count fails**: see [the other checks](#other-checks-of-the-final-code).
 
 ## Method
 
@@ -15,6 +16,45 @@ A run ends with a read of every version without 3 nodes and without a cache, the
 
 **The checks can fail.** The history checker rejected 7 kinds of planted wrong answers. A run that omitted the revocations, the quota and the encryption, shortened the retentions and falsified its models got a report from each of those 10 checks.
 A wave with `--reencode` at twice the cap failed both the bound and the cap. A copy of the product whose quorum reads ignore log positions and unapplied entries had 16 of 18 partitions rejected.
+
+## Promises
+
+Seven histories on `40a74f1d` had 179,158 requests, 29,336 probe records, 263 faults and 61 finished waves. All 374,325 operations were linearizable, and none was undecided.
+They cover both parity bases, ext4, wrong clocks, full disks, 12+4, an upgrade, 4 hot keys with slow leaders, and two cohorts. The numbers are those of the [guarantees](../docs/reference/guarantees.md).
+
+| Promise | Evidence | Verdict |
+|---|---|---|
+| 1, 3, 8: writes survive; old parity outlasts the new; old metadata disks | The histories, with 21 old disks, 12 empty ones and 2 power losses of all nodes. The order of parity deletions shows only in reads without 3 nodes | Kept |
+| 12+4 tolerates 4 nodes | 58 faults, up to 4 nodes or a rack at once, between 6+4 and 12+4; a final read without 4 | Kept |
+| 2, 4, 5: linearizable, unchanged and verified reads | Every byte, ETag, version ID and time; shards were damaged 20 times | Kept |
+| 6: locks | 1,671 deletions under compliance retention were refused before its end, and 141 succeeded after it | Kept |
+| 7, 19: deleted bytes | Every run ended with 0 bytes in shard files | Kept; metadata was not measured |
+| 10: one wrong clock | 9 steps of 20 s to 10 years, beside the faults. `status` named each | Kept |
+| 12: full disks | 9 single disks and 2 whole clusters. 1,319 writes got 507; reads and deletes went on, and nothing was lost | Kept |
+| 13: no refusal | 158,100 requests at healthy gateways waited at most 2.3 s. 55 copies onto their own key got the stated 503 | Kept, with the note below |
+| 14, 15: repair, cold starts and waves need no operator | Each required `wait healthy` and final wave ended | Kept |
+| 16: the bound | 14 waves, also with killed leaders, pauses and writes: at most 1.015 times a nonzero minimum by either count. A `nested` merge read 135 KiB per volume or less. With 1 of 35 nodes lost, 1.019; with 3 of 21, 1.089 | Kept. The kernel's count cannot separate repair or clients, so those figures are the product's |
+| 16: the cap | The busiest second of any storage node had 0.996 of the cap. With repair it had 3.82, against 4 for both caps | Kept |
+| 17: upgrade | 8 replacements of a rack with one reversal, faults between them and during the finalization. No request failed behind the emulated load balancer | Kept |
+| SSE-C and default encryption | 8,170 reads were right, and 3,060 with a wrong or missing key returned no object. No disk held the plaintext, the S3 secret or the two latest SSE-C keys | Kept |
+| Keys and suspensions take effect within 2 s | 168 changes; the latest acceptance came after 0.92 s | Kept |
+| A revoked certificate is refused | 1,798 refusals. 13 acceptances were all at nodes under a fault, which the manual allows. No revoked administrator could read the audit log | Kept |
+| Quotas, `usage` and the audit log | No write was accepted or refused outside the stated delay. 109 comparisons with listings were exact, request counts were within their bounds, and the log had no gap | Kept |
+| Read p99 under 50 ms in a wave | 34 to 915 ms at load averages over 130, and 17 to 55 ms on earlier commits at about 50 | **Not shown** |
+
+The checker reported one refusal: a `DeleteBucket` ended with the client's own "context canceled", which the load had not requested. The gateway's log has its answer after 16 ms. The cause in the client was not traced.
+
+**Not covered:** guarantees 9, 11 and 18, and the upgrade from earlier releases, which only the project's tests and the black-box scripts check; separate machines and scale; the 30 days of guarantee 7; `EMFILE`;
+rate limits, byte-hours, presigned URLs and `import`; lifecycle rules that expire something; shared links, and caps other than 5 MB/s. The 30-minute fault run was not a part of this check.
+
+## Other checks of the final code
+
+| Check | Result |
+|---|---|
+| `test/crash`, its fourth parity in all profiles, and the fault run with 4 faults | Pass |
+| Both simulators with 10,000 seeds, and 30,000 mount histories | Pass, on `5a882bca`. Only `deploy`, comments and tests changed afterwards |
+| 115 black-box reproductions | 111 pass. Three have [obsolete set-ups](#the-black-box-scripts), and all ported copies pass. In the fourth, a listing was complete although its leader never read the corrupt block, probably because a quorum read answered. It passed 4 repetitions |
+| 8 scripts of costs | 7 pass. **The metadata servers' CPU time on 1,485 nodes exceeded 1.5 times that on 66** in both runs: packing 2.8 and 1.6, a split 1.5 and 2.0. `ebb20e5` failed alike under the same load, with 1.6 and 1.9, and `7ca1b1d6` passed at the limit on less busy cores. So no regression is shown, and the target is not met reliably |
 
 ## Earlier commits
 
