@@ -10,3 +10,4 @@
   - A job waits in the queue of a node whose load has not fallen. A queued job has no timeout, and one that holds an interrupted batch's inputs is not given to another node.
 - **Changes since the last passing run,** 6d15f5d, that touch this path: shared turns of the budget (cb89b953), tokens of storage nodes (cfdc9a1e), and the limiter's decay (d5af4f64). Reading the first and the last found no wait without an end.
 - **Next.** Keep the directory, and the goroutines of all nodes, when that wait fails.
+- **Not reproduced** in 49 further rounds with only empty-disk and mixed faults, on four clusters. No round waited for 45 s.
