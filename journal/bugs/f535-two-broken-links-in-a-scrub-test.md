@@ -1,0 +1,7 @@
+# F535: a test's broken links marked a node down (a fault of the test)
+
+- **Found by** `.ci/run`: `TestScrubFinishesAlthoughNoVoterReachesAllNodes` timed out with "shard on node n00 is not healthy".
+- **Cause,** from the log. The test pairs 9 nodes, so n00 loses its links to both n01 and n08. n01 led the root, and marked n00 down with "no answer", which needs a failed witness too. Only n08 can have failed.
+  That is the detector's documented rule, and a scrub waits for a node that is down. With a random leader and witness, about 3% of the runs have that layout. The test and the rule are those of the third release.
+- **Fix.** The root's leader is never one of those two nodes when the links break. Every voter still lacks a link, and the number of links and the timeout are the same.
+- **What remains.** A node stays down while its prober and its one witness cannot reach it, although all other nodes can. It then counts as one faulty node. Rotating the witness was not tried.
