@@ -5,3 +5,4 @@
   That is the detector's documented rule, and a scrub waits for a node that is down. With a random leader and witness, about 3% of the runs have that layout. The test and the rule are those of the third release.
 - **Fix.** The root's leader is never one of those two nodes when the links break. Every voter still lacks a link, and the number of links and the timeout are the same.
 - **What remains.** A node stays down while its prober and its one witness cannot reach it, although all other nodes can. It then counts as one faulty node. Rotating the witness was not tried.
+- **Review.** A second model read the log and the change, and found the test as strict. An election of the root during the test can still produce that layout.
