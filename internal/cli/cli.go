@@ -30,6 +30,7 @@ func RunCommand(ctx context.Context, arguments []string, stdout, stderr io.Write
 	root.AddCommand(newAuditCommand(), newCredentialsCommand(), newUpgradeCommand())
 	root.Version = describeVersion()
 	registerCompletions(root)
+	refuseRepeatedFlags(root)
 	root.SilenceErrors, root.SilenceUsage = true, true
 	root.SetArgs(arguments)
 	root.SetOut(stdout)
