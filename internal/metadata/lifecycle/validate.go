@@ -44,6 +44,7 @@ func (rules Rules) Validate() error {
 			rule.getFilter().validateFilter(),
 			rule.validateActions(),
 			rule.validateCombination(),
+			rule.validateSelection(),
 		); err != nil {
 			return fmt.Errorf("rule %q: %w", rule.ID, err)
 		}
@@ -68,6 +69,14 @@ func (rule Rule) validateElements() error {
 		return ErrMalformed.Errorf("the rule has both Prefix and Filter")
 	case rule.Expiration == nil && rule.NoncurrentVersionExpiration == nil && rule.AbortIncompleteMultipartUpload == nil:
 		return errkind.Invalid.Errorf("the rule has no action")
+	}
+	return nil
+}
+
+// validateSelection keeps a forgotten Filter from selecting all objects.
+func (rule Rule) validateSelection() error {
+	if rule.Prefix == nil && rule.Filter == nil {
+		return ErrMalformed.Errorf("the rule has neither Filter nor Prefix; an empty Filter selects all objects")
 	}
 	return nil
 }
