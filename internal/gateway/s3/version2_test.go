@@ -1,6 +1,9 @@
 package s3
 
 import (
+	"crypto/hmac"
+	"crypto/sha1"
+	"encoding/base64"
 	"io"
 	"net/http"
 	"net/url"
@@ -10,6 +13,7 @@ import (
 	"time"
 
 	"github.com/minio/minio-go/v7/pkg/signer"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/gateway/s3/exchange"
@@ -135,4 +139,56 @@ func TestVersion2SignsEverySubresource(t *testing.T) {
 			require.Contains(t, sigv4.SignedSubresources, route.subresource)
 		}
 	}
+}
+
+// F776. Each request has the string to sign of an expired URL for the object own, of which the holder has chosen a
+// file name or content type.
+func TestVersion2LineBreakCannotMoveThePathOrExpiry(t *testing.T) {
+	const expired, forged = "1000", "99999999999"
+	fixture := newOverwriteFixture(t)
+	for _, test := range []struct {
+		method, path, stringToSign string
+		query                      url.Values
+	}{{
+		http.MethodGet, "/bucket/key",
+		"GET\n\n\n" + expired + "\n/bucket/own?response-content-disposition=\n" + forged + "\n/bucket/key",
+		url.Values{"content-type": {"\n" + expired + "\n/bucket/own?response-content-disposition="}},
+	}, {
+		http.MethodGet, "/bucket/key",
+		"GET\n\n\n" + expired + "\n/bucket/own?response-content-disposition=\n\n" + forged + "\n/bucket/key",
+		url.Values{"content-md5": {"\n\n" + expired + "\n/bucket/own?response-content-disposition="}},
+	}, {
+		http.MethodPut, "/bucket/key",
+		"PUT\n\n\n" + forged + "\n/bucket/key?acl=\n" + expired + "\n/bucket/own",
+		url.Values{"acl": {"\n" + expired + "\n/bucket/own"}, "x-id": {"1"}},
+	}} {
+		mac := hmac.New(sha1.New, []byte(testSecretKey))
+		_, _ = io.WriteString(mac, test.stringToSign)
+		test.query.Set("Signature", base64.StdEncoding.EncodeToString(mac.Sum(nil)))
+		test.query.Set("AWSAccessKeyId", testAccessKey)
+		test.query.Set("Expires", forged)
+		_, body := fixture.sendHTTPRequest(fixture.newHTTPRequest(test.method, test.path+"?"+test.query.Encode(), ""))
+		assert.Contains(t, body, "contains a line break", test.stringToSign)
+	}
+}
+
+// F1040.
+func TestRepeatedHeaderHasOnlyTheEffectThatWasSigned(t *testing.T) {
+	fixture := newOverwriteFixture(t)
+	request := fixture.newHTTPRequest(http.MethodPut, "/bucket/key", "new")
+	request.Header.Set("Content-Type", "image/png")
+	request = signer.SignV2(*request, testAccessKey, testSecretKey, false)
+	request.Header.Add("Content-Type", "text/html")
+	status, body := fixture.sendHTTPRequest(request)
+	assert.Equal(t, http.StatusForbidden, status, body)
+
+	fixture.storeObject("own", "other content")
+	fixture.storeObject("own,file", "signed content")
+	request = fixture.newHTTPRequest(http.MethodPut, "/bucket/copy", "")
+	request.Header.Set(exchange.CopySourceHeader, "bucket/own,file")
+	request = signer.PreSignV4(*request, testAccessKey, testSecretKey, "", "us-east-1", 60)
+	request.Header[http.CanonicalHeaderKey(exchange.CopySourceHeader)] = []string{"bucket/own", "file"}
+	status, body = fixture.sendHTTPRequest(request)
+	require.Equal(t, http.StatusOK, status, body)
+	fixture.requireContent("copy", "signed content")
 }

@@ -34,8 +34,16 @@ func parseQuery(rawQuery string) (url.Values, error) {
 
 // MergeQueryHeaders removes the x-amz-* parameters from query, and returns header with those added that are
 // not authorization. SDKs move such headers into the query when they presign a URL.
+//
+// A repeated header becomes the one value that its signature covers. "a,b" and the pair "a" and "b" have the same
+// signature, so they must have the same effect.
 func MergeQueryHeaders(header http.Header, query url.Values) http.Header {
 	header = header.Clone()
+	for name, values := range header {
+		if len(values) > 1 {
+			header[name] = []string{strings.Join(values, ",")}
+		}
+	}
 	for name, values := range query {
 		if !strings.HasPrefix(strings.ToLower(name), AmzPrefix) || !httpguts.ValidHeaderFieldName(name) {
 			continue

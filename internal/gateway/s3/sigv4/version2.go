@@ -99,6 +99,9 @@ func VerifyVersion2(
 	if request.Header.Get("Authorization") == "" {
 		parseClaims = parseVersion2Query
 	}
+	if err := rejectLineBreaks(query); err != nil {
+		return nil, err
+	}
 	claims, err := parseClaims(request.Header, query, now)
 	if err != nil {
 		return nil, err
@@ -212,7 +215,8 @@ func collectAmzHeaders(header http.Header, query url.Values) (map[string]string,
 
 // formatVersion2Head returns the string to sign up to its resource.
 func formatVersion2Head(request *http.Request, date string, amzHeaders map[string]string) string {
-	lines := []string{request.Method, request.Header.Get("Content-Md5"), request.Header.Get("Content-Type"), date}
+	joinValues := func(name string) string { return strings.Join(request.Header.Values(name), ",") }
+	lines := []string{request.Method, joinValues("Content-Md5"), joinValues("Content-Type"), date}
 	for _, name := range slices.Sorted(maps.Keys(amzHeaders)) {
 		lines = append(lines, name+":"+amzHeaders[name])
 	}
@@ -225,10 +229,22 @@ func listVersion2Paths(target *url.URL, hostBucket string) []string {
 		hostBucket = "/" + hostBucket
 	}
 	path := hostBucket + target.EscapedPath()
-	if strings.Count(path, "/") == 1 && path != "/" {
+	if strings.Count(hostBucket+target.Path, "/") == 1 && path != "/" {
 		return []string{path, path + "/"}
 	}
 	return []string{path, hostBucket + EncodePath(target.Path)}
+}
+
+// rejectLineBreaks keeps each signed parameter on its own line of the string to sign. The holder of a URL that was
+// signed with a line break could otherwise move the real expiry and path into a value, and present others.
+func rejectLineBreaks(query url.Values) error {
+	for name := range query {
+		isSigned := slices.Contains(version2Parameters, name) || slices.Contains(SignedSubresources, name)
+		if isSigned && strings.Contains(query.Get(name), "\n") {
+			return apierror.InvalidArgument.Errorf("query parameter %q contains a line break", name)
+		}
+	}
+	return nil
 }
 
 // rejectEmbeddedSubresources refuses a value that contains another subresource. The string to sign does not escape
