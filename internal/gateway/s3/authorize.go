@@ -117,6 +117,8 @@ func (route *route) getAccessTarget(request *exchange.Request) auth.Target {
 	case request.Key == "" && (route.rights == access.AllRights || route.rights == access.Delete):
 		// These read the bucket's configuration, or check each of their entries.
 		return auth.NewAnyKeyTarget(request.Bucket)
+	case route.affectsAllKeys:
+		return auth.NewPrefixTarget(request.Bucket, "")
 	}
 	return auth.NewObjectTarget(request.Bucket, request.Key)
 }

@@ -84,7 +84,7 @@ func (*memoryBackend) GetDefaultEncryption(context.Context, string) (datakey.Pol
 	return datakey.Policy{}, nil
 }
 
-func (backend *memoryBackend) DeleteBucket(_ context.Context, name string) error {
+func (backend *memoryBackend) DeleteBucketIf(_ context.Context, name string, _ func(bucketmeta.ObjectLock) error) error {
 	return backend.updateBucket(name, func(objects map[string]memoryObject) error {
 		if len(objects) > 0 {
 			return metadata.ErrBucketNotEmpty

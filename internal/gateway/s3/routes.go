@@ -24,6 +24,9 @@ type route struct {
 	handle      func(*exchange.Request, *exchange.Response) error
 	// The caller needs any one of rights on the bucket. A route without rights is denied to everyone.
 	rights access.Rights
+	// affectsAllKeys marks a configuration that can destroy or expose versions. No grant with a prefix may withhold the
+	// right for it.
+	affectsAllKeys bool
 }
 
 func findRoute(

@@ -89,19 +89,19 @@ func listBucketRoutes(buckets bucketapi.Handler) []route {
 		handle: buckets.GetBucketVersioning,
 	}, {
 		method: http.MethodPut, scope: exchange.BucketScope, subresource: "versioning", rights: access.Manage,
-		handle: buckets.PutBucketVersioning, headers: payloadRules,
+		handle: buckets.PutBucketVersioning, headers: payloadRules, affectsAllKeys: true,
 	}, {
 		method: http.MethodGet, scope: exchange.BucketScope, subresource: "object-lock", rights: access.AllRights,
 		handle: buckets.GetObjectLockConfiguration,
 	}, {
 		method: http.MethodPut, scope: exchange.BucketScope, subresource: "object-lock", rights: access.Manage,
-		handle: buckets.PutObjectLockConfiguration, headers: payloadRules,
+		handle: buckets.PutObjectLockConfiguration, headers: payloadRules, affectsAllKeys: true,
 	}, {
 		method: http.MethodGet, scope: exchange.BucketScope, subresource: "lifecycle", rights: access.AllRights,
 		handle: buckets.GetBucketLifecycleConfiguration, parameters: []string{"withUpdatedAt"},
 	}, {
 		method: http.MethodPut, scope: exchange.BucketScope, subresource: "lifecycle", rights: access.Manage,
-		handle: buckets.PutBucketLifecycleConfiguration, headers: lifecycleRules,
+		handle: buckets.PutBucketLifecycleConfiguration, headers: lifecycleRules, affectsAllKeys: true,
 	}, {
 		method: http.MethodDelete, scope: exchange.BucketScope, subresource: "lifecycle", rights: access.Manage,
 		handle: buckets.DeleteBucketLifecycle,
@@ -110,10 +110,10 @@ func listBucketRoutes(buckets bucketapi.Handler) []route {
 		handle: buckets.GetBucketEncryption,
 	}, {
 		method: http.MethodPut, scope: exchange.BucketScope, subresource: "encryption", rights: access.Manage,
-		handle: buckets.PutBucketEncryption, headers: payloadRules,
+		handle: buckets.PutBucketEncryption, headers: payloadRules, affectsAllKeys: true,
 	}, {
 		method: http.MethodDelete, scope: exchange.BucketScope, subresource: "encryption", rights: access.Manage,
-		handle: buckets.DeleteBucketEncryption,
+		handle: buckets.DeleteBucketEncryption, affectsAllKeys: true,
 	}, {
 		method: http.MethodGet, scope: exchange.BucketScope, subresource: "tagging", rights: access.AllRights,
 		handle: buckets.GetBucketTagging,

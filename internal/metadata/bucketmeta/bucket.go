@@ -125,6 +125,10 @@ func ApplyDeletionStep(transaction *tablet.Transaction, request DeletionRequest)
 	if err != nil {
 		return bucket, err
 	}
+	// The gateway has checked its caller's rights against the configuration in request.
+	if request.Step != CancelDeletion && bucket.Configuration.ObjectLock != request.Configuration.ObjectLock {
+		return bucket, errkind.Conflict.Errorf("the Object Lock configuration of bucket %q has changed", bucket.Name)
+	}
 	switch request.Step {
 	case BeginDeletion:
 		// The records of an open batch could pass from a marker that is still open to one that is already closed.

@@ -14,6 +14,8 @@ const (
 	// ErrBucketFrozen means that a configuration change is unfinished. The caller runs FinishChange and retries.
 	ErrBucketFrozen       errkind.Kind = "bucket frozen"
 	ErrInvalidBucketState errkind.Kind = "invalid bucket state"
+	// ErrHasDefaultRetention refuses a change with RequiresNoDefaultRetention.
+	ErrHasDefaultRetention errkind.Kind = "bucket has a default retention"
 )
 
 // Versioning is the versioning state of a bucket, by its S3 name.
@@ -78,10 +80,15 @@ func (field ConfigurationField) isCopiedToTablets() bool {
 type ConfigurationChange struct {
 	Field  ConfigurationField
 	Values Configuration
+	// RequiresNoDefaultRetention is set for a caller that may not remove one.
+	RequiresNoDefaultRetention bool `cbor:",omitempty"`
 }
 
 // ApplyChange fails with ErrInvalidBucketState if the result has Object Lock without versioning.
 func (change ConfigurationChange) ApplyChange(configuration Configuration) (Configuration, error) {
+	if change.RequiresNoDefaultRetention && configuration.ObjectLock.DefaultMode != "" {
+		return configuration, ErrHasDefaultRetention
+	}
 	switch change.Field {
 	case VersioningField:
 		configuration.Versioning = change.Values.Versioning

@@ -65,7 +65,14 @@ func (handler Handler) HeadBucket(request *exchange.Request, response *exchange.
 
 // DeleteBucket serves the S3 operation of that name.
 func (handler Handler) DeleteBucket(request *exchange.Request, response *exchange.Response) error {
-	return response.WriteNoContent(handler.backend.DeleteBucket(request.Context, request.Bucket))
+	return response.WriteNoContent(handler.backend.DeleteBucketIf(request.Context, request.Bucket,
+		func(lock bucketmeta.ObjectLock) error {
+			if lock.DefaultMode == "" {
+				return nil
+			}
+			// The caller could create the bucket again, without its default retention.
+			return requireDefaultRetentionRight(request)
+		}))
 }
 
 // GetBucketLocation serves the S3 operation of that name.

@@ -13,7 +13,8 @@ import (
 type Backend interface {
 	CreateBucket(ctx context.Context, name string, configuration bucketmeta.Configuration) error
 	HeadBucket(ctx context.Context, name string) error
-	DeleteBucket(ctx context.Context, name string) error
+	// DeleteBucketIf returns the error of checkLock for the configuration that the bucket has when it is deleted.
+	DeleteBucketIf(ctx context.Context, name string, checkLock func(bucketmeta.ObjectLock) error) error
 	GetConfiguration(ctx context.Context, bucket string) (bucketmeta.Configuration, error)
 	ChangeConfiguration(ctx context.Context, bucket string, change bucketmeta.ConfigurationChange) error
 }

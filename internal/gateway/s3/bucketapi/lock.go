@@ -2,9 +2,11 @@ package bucketapi
 
 import (
 	"encoding/xml"
+	"errors"
 
 	"restripe/internal/cluster/access"
 	"restripe/internal/gateway/s3/apierror"
+	"restripe/internal/gateway/s3/auth"
 	"restripe/internal/gateway/s3/exchange"
 	"restripe/internal/metadata/bucketmeta"
 )
@@ -58,13 +60,26 @@ func (handler Handler) PutObjectLockConfiguration(request *exchange.Request, _ *
 		return err
 	}
 	lock, err := input.parseLock()
-	if err == nil && input.Rule != nil {
-		err = request.RequireRight(access.SetRetention)
-	}
 	if err != nil {
 		return err
 	}
-	return handler.changeConfiguration(request, bucketmeta.ObjectLockField, bucketmeta.Configuration{ObjectLock: lock})
+	denial := requireDefaultRetentionRight(request)
+	if denial != nil && input.Rule != nil {
+		return denial
+	}
+	// Without the right, a document without a rule may enable Object Lock, but not remove a default retention.
+	err = handler.backend.ChangeConfiguration(request.Context, request.Bucket, bucketmeta.ConfigurationChange{
+		Field: bucketmeta.ObjectLockField, Values: bucketmeta.Configuration{ObjectLock: lock},
+		RequiresNoDefaultRetention: denial != nil,
+	})
+	if errors.Is(err, bucketmeta.ErrHasDefaultRetention) {
+		return denial
+	}
+	return err
+}
+
+func requireDefaultRetentionRight(request *exchange.Request) error {
+	return request.RequireRightOn(auth.NewPrefixTarget(request.Bucket, ""), access.SetRetention)
 }
 
 // GetObjectLockConfiguration serves the S3 operation of that name.

@@ -9,6 +9,7 @@ import (
 	"restripe/internal/base/codec"
 	"restripe/internal/cluster/access"
 	"restripe/internal/gateway/s3/apierror"
+	"restripe/internal/gateway/s3/auth"
 	"restripe/internal/gateway/s3/exchange"
 	"restripe/internal/gateway/s3/timestamp"
 	"restripe/internal/metadata"
@@ -149,8 +150,12 @@ func (handler Handler) PutObjectLegalHold(request *exchange.Request, response *e
 	if err := validateLegalHold(input.Status, apierror.MalformedXML); err != nil {
 		return err
 	}
-	// A stolen key that can write and delete must not be able to release a hold.
+	// A stolen key that can write and delete must not be able to release a hold. A grant with a prefix has the right
+	// manage by default, but cannot give it.
 	if input.Status == metadata.LegalHoldOff {
+		if err := request.RequireRightOn(auth.NewObjectTarget(request.Bucket, ""), access.Manage); err != nil {
+			return err
+		}
 		if err := request.RequireRight(access.Manage); err != nil {
 			return err
 		}
