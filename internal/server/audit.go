@@ -8,29 +8,24 @@ import (
 	"restripe/internal/rpc"
 )
 
-// readOnlyAdminMethods get an event only if they commit a change in the root after all.
-var readOnlyAdminMethods = []string{
-	"access.GetCustomer", "access.GetRing", "access.ListKeys", "audit.ListEvents", "controller.CheckForeignDamage",
-	"controller.ListDamagedObjects", "coordinator.ListPendingProtectionNodes", "metadata.FindRunningBatch",
-	"metadata.GetBucketNames", "credentials.List", "usage.GetActivity", "usage.GetStorage", "upgrade.ListRefusals",
-}
+var auditModeByTabletMethod = indexAuditModes()
 
-// stepMethods are repeated many times by a command that has one event of its own.
-var stepMethods = []string{
-	"audit.AppendEvent", "controller.FlushOutbox", "metadata.RestoreRecords", "metadata.UpdateSuspension",
-}
-
-// getAuditMode records every method that only administrators may call, unless one of the lists above has it. Of the
-// methods that they share with servers, it records those that change the root.
-func getAuditMode(method string, caller *rpc.Caller) audit.Mode {
-	switch {
-	case !slices.ContainsFunc(caller.Roles, isAdminRole) || slices.Contains(stepMethods, method):
-		return audit.RecordNever
-	case slices.Contains(readOnlyAdminMethods, method) ||
-		slices.ContainsFunc(rolesByTabletMethod[method], isServerRole):
-		return audit.RecordRootChanges
+func indexAuditModes() map[string]audit.Mode {
+	modes := map[string]audit.Mode{}
+	for mode, groups := range tabletMethodTable {
+		for method := range indexRolesByMethod(groups...) {
+			modes[method] = mode
+		}
 	}
-	return audit.RecordAlways
+	return modes
+}
+
+// getAuditMode records only the calls of administrators.
+func getAuditMode(method string, caller *rpc.Caller) audit.Mode {
+	if !slices.ContainsFunc(caller.Roles, isAdminRole) {
+		return audit.RecordNever
+	}
+	return auditModeByTabletMethod[method]
 }
 
 func isServerRole(role config.Role) bool {

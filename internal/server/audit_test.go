@@ -26,7 +26,7 @@ func TestEveryAdministrativeMethodIsAudited(t *testing.T) {
 	const isReadOnly = "it changes nothing, and returns no secret"
 	reasons := map[string]string{
 		"access.GetCustomer": isReadOnly, "access.GetRing": isReadOnly, "access.ListKeys": isReadOnly,
-		"audit.ListEvents": isReadOnly, "controller.CheckForeignDamage": isReadOnly,
+		"audit.ListEvents": isReadOnly, "controller.CheckDamage": isReadOnly, "metadata.ListBucketRecords": isReadOnly,
 		"controller.ListDamagedObjects": isReadOnly, "coordinator.ListPendingProtectionNodes": isReadOnly,
 		"metadata.FindRunningBatch": isReadOnly, "metadata.GetBucketNames": isReadOnly,
 		"upgrade.ListRefusals": isReadOnly,
@@ -45,6 +45,10 @@ func TestEveryAdministrativeMethodIsAudited(t *testing.T) {
 		if !slices.ContainsFunc(roles, isServerRole) && reasons[method] == "" {
 			assert.Equal(t, audit.RecordAlways, getAuditMode(method, administrator), method)
 		}
+	}
+	for method := range reasons {
+		assert.True(t, rolesByTabletMethod[method] != nil || slices.Contains(adminNodeMethods, method),
+			"no method has the name %s", method)
 	}
 	for _, method := range adminNodeMethods {
 		assert.NotEmpty(t, reasons[method], "node method %s bypasses the root, and so has no event", method)

@@ -13,19 +13,23 @@ import (
 	"testing"
 	"time"
 
+	"github.com/minio/minio-go/v7"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/admin"
+	"restripe/internal/admin/adminconn"
 	"restripe/internal/admin/backup"
 	"restripe/internal/admin/certadmin"
 	"restripe/internal/admin/customeradmin"
+	"restripe/internal/admin/dataadmin"
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/qos"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/access"
 	"restripe/internal/cluster/audit"
+	"restripe/internal/cluster/mapclient"
 	"restripe/internal/config"
 	"restripe/internal/control/coordinator/liveness"
 	"restripe/internal/control/coordinator/membership"
@@ -36,6 +40,7 @@ import (
 	"restripe/internal/shard"
 	"restripe/internal/storage"
 	"restripe/internal/storage/shardclient"
+	"restripe/internal/tablet"
 )
 
 const missingRoleMessage = "needs credentials with one of the roles"
@@ -71,9 +76,47 @@ func (c *testCluster) sendProbe(
 	return liveness.ProbeNode.Call(c.ctx, client, topology.Peer{Address: node.settings.Address}, request)
 }
 
-func TestRolesLimitAdministratorsAndNodes(t *testing.T) {
+func (c *testCluster) findGateway() topology.Peer {
+	return c.syncMap().ListNodes(func(node cluster.Node) bool { return node.HasRole(config.RoleGateway) })[0].GetPeer()
+}
+
+// L29: with the key, a storage node's certificate would read every shard.
+func TestOnlyOperatorsGetTheKeyOfTheTokens(t *testing.T) {
+	c := startCluster(t, newClusterOptions(erasure.Nested, narrowProfile))
+	for _, role := range config.AdministratorRoles {
+		client := mapclient.New(c.openRPCClient(c.issueAdministrator(string(role), role)), c.metadataNodes[0].settings.Seeds)
+		for _, method := range []tablet.Method[uint64, cluster.Delta]{mapclient.GetDelta, mapclient.PollDelta} {
+			delta, err := method.Call(c.ctx, client.Router, metadata.RootTablet, 0)
+			require.NoError(t, err)
+			require.Equal(t, role == config.RoleAdmin, delta.Config.ShardAccessKey != storage.AccessKey{}, "%s by %s", method, role)
+		}
+	}
+}
+
+// F782.
+func TestAuditLogDoesNotGrowWithTabletsOrBuckets(t *testing.T) {
 	c := startCluster(t, newClusterOptions(erasure.Nested, narrowProfile))
 	c.putObjects("objects/", []int64{1})
+	for index := range 3 {
+		require.NoError(t, c.newS3Client().MakeBucket(c.ctx, fmt.Sprint("bucket-", index), minio.MakeBucketOptions{}))
+	}
+	expected := c.listAuditedMethods()
+	_, err := c.admin.ListDamagedObjects(c.ctx, dataadmin.DamageRequest{Limit: 10})
+	require.NoError(t, err)
+	require.Equal(t, expected, c.listAuditedMethods())
+
+	_, err = adminconn.CallRoot(c.ctx, c.admin.Conn, access.ChangeCustomer,
+		access.CustomerChange{Name: "default", IsSuspended: new(true)})
+	require.NoError(t, err)
+	report, err := c.admin.PurgeCustomer(c.ctx, "default", func(customeradmin.PurgeReport) {})
+	require.NoError(t, err)
+	require.EqualValues(t, 4, report.DeletedBucketCount)
+	require.Equal(t, append(expected, "access.ChangeCustomer", "customer.Purge", "access.ResetCustomer"), c.listAuditedMethods())
+}
+
+func TestRolesLimitAdministratorsAndNodes(t *testing.T) {
+	c := startCluster(t, newClusterOptions(erasure.Nested, narrowProfile))
+	objects := c.putObjects("objects/", []int64{1})
 	node := c.storageNodes[0]
 	for index, role := range config.AdministratorRoles {
 		path := c.issueAdministrator(string(role), role)
@@ -91,8 +134,15 @@ func TestRolesLimitAdministratorsAndNodes(t *testing.T) {
 			getError(client.ListNodes(c.ctx, selectNodes(node))),
 			getError(client.ListAuditEvents(c.ctx, audit.Query{})),
 			getError(client.ListCertificates(c.ctx)), client.WaitUntilHealthy(c.ctx),
+			getError(client.ListKeys(c.ctx, "")), getError(client.GetEncryptionStatus(c.ctx)),
+			getError(client.ListDamagedObjects(c.ctx, dataadmin.DamageRequest{Limit: 10})),
+			getError(client.LocateObject(c.ctx, c.getTarget().Bucket, objects[0].Key, "")),
+			getError(client.GetUpgradeStatus(c.ctx)), getError(client.GetSettings(c.ctx)),
+			getError(client.CheckStop(c.ctx, selectNodes(node))),
+			getError(access.SyncVault.Call(c.ctx, c.openRPCClient(path), c.findGateway(), metadata.Empty{})),
 		}, {
-			getError(client.CreateKey(c.ctx, key)), getError(client.ListKeys(c.ctx, "")),
+			getError(client.CreateKey(c.ctx, key)),
+			getError(client.SetGrant(c.ctx, key.AccessKey, key.Grant)),
 			getError(client.RevokeKey(c.ctx, key.AccessKey)),
 		}, {
 			client.Scrub(c.ctx, false), getError(client.BackUpMetadata(c.ctx, filepath.Join(t.TempDir(), "backup"))),

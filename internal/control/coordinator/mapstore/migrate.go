@@ -28,7 +28,7 @@ func (store *Store) serveDelta(
 	if err != nil {
 		return cluster.Delta{}, err
 	}
-	return loaded.getDelta(since), nil
+	return restrictDelta(ctx, loaded.getDelta(since)), nil
 }
 
 // HasOlderFormat reports whether stored awaits RaiseFormat.

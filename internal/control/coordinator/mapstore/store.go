@@ -7,6 +7,7 @@ package mapstore
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 
 	"restripe/internal/base/codec"
@@ -14,6 +15,8 @@ import (
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/mapclient"
 	"restripe/internal/metadata"
+	"restripe/internal/rpc"
+	"restripe/internal/storage"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/table"
 )
@@ -164,7 +167,16 @@ func (store *Store) servePoll(
 	if err != nil || loaded.FormatVersion < release.MinLevel {
 		return store.serveDelta(ctx, leader, id, since)
 	}
-	return loaded.getDelta(since), nil
+	return restrictDelta(ctx, loaded.getDelta(since)), nil
+}
+
+// restrictDelta withholds the key of the shards' tokens from the administrators that may not read shards.
+func restrictDelta(ctx context.Context, delta cluster.Delta) cluster.Delta {
+	caller := tablet.GetAuditedCaller(ctx)
+	if delta.Config != nil && caller != nil && !slices.Contains(caller.Roles, rpc.RoleOperator) {
+		delta.Config.ShardAccessKey = storage.AccessKey{}
+	}
+	return delta
 }
 
 // ViewMap returns the map, linearizably.
