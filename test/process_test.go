@@ -48,10 +48,14 @@ func exhaustInodes(t *testing.T, directory string) {
 	require.ErrorIs(t, err, syscall.ENOSPC)
 }
 
-func TestLackOfInodesIsReportedUntilItEnds(t *testing.T) {
+func requireMountNamespaces(t *testing.T) {
 	if err := exec.Command("unshare", "--map-root-user", "--mount", "true").Run(); err != nil {
 		t.Skip("mount namespaces are unavailable: ", err)
 	}
+}
+
+func TestLackOfInodesIsReportedUntilItEnds(t *testing.T) {
+	requireMountNamespaces(t)
 	c := startRoleCluster(t, 3, "1h")
 	storageName, metadataName := c.storageNames[0], c.metadataNames[0]
 	directories := []string{c.moveToLimitedInodes(storageName), c.moveToLimitedInodes(metadataName)}

@@ -9,7 +9,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"restripe/internal/base/clock"
+	"restripe/internal/cluster"
 	"restripe/internal/config"
+	"restripe/internal/control/coordinator/membership"
 	"restripe/internal/rpc"
 	"restripe/internal/server/nodedisk"
 	"restripe/internal/storage/shardstore"
@@ -21,13 +23,14 @@ const (
 	diskOpenGracePeriod = 3 * time.Second
 )
 
-// FormatDisk is nodedisk.Format on the file system of the operating system, unless this binary could not join.
+// FormatDisk is nodedisk.Format on the file system of the operating system, unless this binary could not join, or
+// the empty disk hides the shards of the node.
 func FormatDisk(settings config.Server) (formattedPaths []string, err error) {
 	credentials, err := loadCredentials(settings)
 	if err != nil {
 		return nil, err
 	}
-	fileSystems, err := openOSFileSystems(settings.Directory)
+	fileSystems, err := openOSFileSystems(context.Background(), settings)
 	if err != nil {
 		return nil, err
 	}
@@ -37,12 +40,23 @@ func FormatDisk(settings config.Server) (formattedPaths []string, err error) {
 	if err := newReleaseChecker(client, settings).checkStart(context.Background(), directory); err != nil {
 		return nil, err
 	}
+	err = membership.RefuseHiddenShards(context.Background(), client, settings, fileSystems.Mounts)
+	if err != nil {
+		return nil, err
+	}
 	return nodedisk.Format(fileSystems, settings, credentials.GetClusterID())
 }
 
-func openOSFileSystems(directory string) (FileSystems, error) {
-	pinned, err := nodedisk.PinDirectory(vfs.Default, directory)
-	return FileSystems{Metadata: pebblefs.WrapOSFileSystem(pinned), Shards: shardstore.OSFileSystem{}}, err
+func openOSFileSystems(ctx context.Context, settings config.Server) (FileSystems, error) {
+	pinned, err := nodedisk.PinDirectory(vfs.Default, settings.Directory)
+	if err != nil {
+		return FileSystems{}, err
+	}
+	readMounts := func() (cluster.Mounts, error) { return nodedisk.ReadMounts(settings) }
+	mounts, err := runWithDiskTimeout(ctx, settings.Directory, readMounts, func(cluster.Mounts) {})
+	return FileSystems{
+		Metadata: pebblefs.WrapOSFileSystem(pinned), Shards: shardstore.OSFileSystem{}, Mounts: mounts,
+	}, err
 }
 
 // openDisk is nodedisk.Open, but fails instead of waiting for a disk that hangs.
@@ -82,6 +96,6 @@ func runWithDiskTimeout[Result any](
 			discard(result)
 		}
 	}()
-	return *new(Result), fmt.Errorf("a disk of %s hangs; if it has failed, unmount it and run `restripe format`: %w",
+	return *new(Result), fmt.Errorf("a disk of %s hangs; if it has failed, replace it and run `restripe format`: %w",
 		directory, timeoutCtx.Err())
 }

@@ -19,10 +19,11 @@ import (
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/mapclient"
 	"restripe/internal/cluster/voterplan"
+	"restripe/internal/server/nodedisk"
 )
 
 const (
-	rootFileName      = "root-record"
+	rootFileName      = nodedisk.RootFileName
 	rootFormatVersion = 1
 	rootSaveInterval  = 200 * time.Millisecond
 )

@@ -23,6 +23,7 @@ func (host Host) planNodes(
 	}
 	diskByIndex := previous.assignIndexes(host.listDirectories(), hostDirectory)
 	indexes := slices.Sorted(maps.Keys(diskByIndex))
+	portOffsets := previous.assignPortOffsets(indexes, host.findMetadataIndex(previous, diskByIndex), options.Port)
 	for _, index := range indexes {
 		disk, roles := diskByIndex[index], []config.Role{config.RoleStorage}
 		switch {
@@ -36,7 +37,7 @@ func (host Host) planNodes(
 			continue
 		}
 		isNewDisk := !isSameDisk(disk, previous[index].Directory, hostDirectory)
-		node := host.newNode(index, disk, roles, options)
+		node := host.newNode(index, portOffsets[index], disk, roles, options)
 		if disk != host.MetadataDisk {
 			node.JournalDirectory = host.selectJournalDirectory(node, previous[index], options)
 		}
@@ -54,6 +55,19 @@ func (host Host) planNodes(
 		nodes = append(nodes, node)
 	}
 	return nodes, nil
+}
+
+// findMetadataIndex returns the index of the node that has the metadata role, or -1.
+func (host Host) findMetadataIndex(previous previousNodes, diskByIndex map[int]string) int {
+	if !slices.Contains(host.Roles, config.RoleMetadata) {
+		return -1
+	}
+	for index, disk := range diskByIndex {
+		if disk == host.MetadataDisk {
+			return index
+		}
+	}
+	return previous.selectPrimaryIndex(slices.Sorted(maps.Keys(diskByIndex)))
 }
 
 const movedRoleNotice = "Restart one host at a time, with `restripe wait healthy` after each: " +
@@ -113,8 +127,8 @@ func (host Host) listDirectories() []string {
 	return append(slices.Clone(host.Disks), host.MetadataDisk)
 }
 
-func (host Host) newNode(index int, disk string, roles []config.Role, options Options) config.Server {
-	port := strconv.Itoa(options.Port + index)
+func (host Host) newNode(index, portOffset int, disk string, roles []config.Role, options Options) config.Server {
+	port := strconv.Itoa(options.Port + portOffset)
 	node := config.Server{
 		Name: host.getNodeName(index), Rack: host.getRack(), Roles: roles, Directory: disk,
 		Cohort:  cmp.Or(host.DiskCohorts[filepath.Clean(disk)], host.Cohort, config.DefaultCohort),

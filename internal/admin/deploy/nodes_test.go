@@ -216,3 +216,18 @@ func TestJournalDiskGivesEachDiskADirectoryAndStays(t *testing.T) {
 	_, err := deployment.writeFiles(list + " journal_disk=/a")
 	require.ErrorContains(t, err, "must be outside directory")
 }
+
+func TestSeedsOutlastEveryMoveOfTheMetadataRole(t *testing.T) {
+	deployment := newTestDeployment(t)
+	for _, list := range []string{
+		"a disks=/a,/b", "a disks=/a,/b metadata_disk=/ssd", "a disks=/a,/b metadata_disk=/ssd",
+		"a disks=/b metadata_disk=/ssd", "a disks=/b,/c,/d metadata_disk=/nvme", "a disks=/d metadata_disk=/ssd",
+	} {
+		addresses := map[string]bool{}
+		for _, node := range deployment.loadNodes(list) {
+			require.Equal(t, []string{"a:7100"}, node.Seeds, list)
+			require.False(t, addresses[node.Address], list)
+			addresses[node.Address] = true
+		}
+	}
+}

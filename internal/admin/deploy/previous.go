@@ -13,7 +13,7 @@ import (
 	"restripe/internal/config"
 )
 
-// previousNodes holds the nodes that an earlier run has written for one host, by the index in their names and ports.
+// previousNodes holds the nodes that an earlier run has written for one host, by the index in their names.
 type previousNodes map[int]config.Server
 
 func loadPreviousNodes(directory string, host Host) (previousNodes, error) {
@@ -55,6 +55,26 @@ func (previous previousNodes) assignIndexes(disks []string, hostDirectory string
 		}
 	}
 	return assigned
+}
+
+// assignPortOffsets returns the distance of each node's port from firstPort. That is the node's index, except that the
+// metadata role keeps its port when it moves to another disk, and the two nodes exchange theirs. The seeds of all
+// files then stay valid, whichever hosts have been restarted. metadataIndex is -1 without that role.
+func (previous previousNodes) assignPortOffsets(indexes []int, metadataIndex, firstPort int) map[int]int {
+	offsets := map[int]int{}
+	for _, index := range indexes {
+		offsets[index] = index
+	}
+	if metadataIndex < 0 || !slices.Contains(previous.listRoles(), config.RoleMetadata) {
+		return offsets
+	}
+	formerAddress := previous.getPrimaryNode().Address
+	for offset := range 1 + max(slices.Max(indexes), slices.Max(slices.Collect(maps.Keys(previous)))) {
+		if strings.HasSuffix(formerAddress, ":"+strconv.Itoa(firstPort+offset)) {
+			offsets[offset], offsets[metadataIndex] = metadataIndex, offset
+		}
+	}
+	return offsets
 }
 
 // isSameDisk reports whether disk, in a file in hostDirectory, means the resolved directory.

@@ -52,8 +52,8 @@ func TestDisksKeepTheirNodesAndRemovedOnesLeaveNoFile(t *testing.T) {
 	}
 	deployDisks("/a", "/b")
 	require.Equal(t, []string{"h-0 h:7100 /a/ 3", "h-1 h:7101 /b 1", "h-2 h:7102 /c 1"}, deployDisks("/c", "/a/", "/b"))
-	require.Equal(t, []string{"h-1 h:7101 /b 3"}, deployDisks("/b"))
-	require.Equal(t, []string{"h-0 h:7100 /d 1", "h-1 h:7101 /b 3"}, deployDisks("/d", "/b"))
+	require.Equal(t, []string{"h-1 h:7100 /b 3"}, deployDisks("/b"))
+	require.Equal(t, []string{"h-0 h:7101 /d 1", "h-1 h:7100 /b 3"}, deployDisks("/d", "/b"))
 }
 
 func TestRolesAreNotAssignedAgainWithoutTheEarlierFiles(t *testing.T) {
@@ -81,5 +81,5 @@ func TestNodesKeepTheirNamesWhenAddressAndDiskOrderChange(t *testing.T) {
 	require.Equal(t, []string{"h-0 h h:7100 data/a", "h-1 h h:7101 data/b"}, deployLine("h disks=data/a,data/b"))
 	require.Equal(t, []string{"h-0 h 10.0.0.9:7100 data/a", "h-1 h 10.0.0.9:7101 data/b"},
 		deployLine("h address=10.0.0.9 disks=data/b,data/a"))
-	require.Equal(t, []string{"h-1 h [fd00::9]:7101 data/b"}, deployLine("h address=fd00::9 disks=data/b"))
+	require.Equal(t, []string{"h-1 h [fd00::9]:7100 data/b"}, deployLine("h address=fd00::9 disks=data/b"))
 }

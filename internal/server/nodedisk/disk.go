@@ -28,6 +28,9 @@ const (
 	MetadataSubdirectory = "metadata"
 	JournalSubdirectory  = "journal"
 	lockFileName         = "lock"
+	// A node may write these two files before the root has admitted it.
+	RootFileName  = "root-record"
+	EpochFileName = "restore-epoch"
 )
 
 // FileSystems hold a node's directory.
@@ -35,6 +38,8 @@ type FileSystems struct {
 	// Metadata holds the node's identity, its lock and its tablet replicas.
 	Metadata vfs.FS
 	Shards   shardstore.FileSystem
+	// Mounts is zero for simulated file systems.
+	Mounts cluster.Mounts
 }
 
 // Disk is the locked directory of a node. It is safe for concurrent use.
@@ -81,6 +86,9 @@ func (disk *Disk) Close() error { return disk.lock.Close() }
 
 // GetIdentity returns the content of the identity file.
 func (disk *Disk) GetIdentity() Identity { return *disk.identity.Load() }
+
+// GetMounts returns the mounts at the node's start.
+func (disk *Disk) GetMounts() cluster.Mounts { return disk.fileSystems.Mounts }
 
 func (disk *Disk) getPath(name string) string { return filepath.Join(disk.settings.Directory, name) }
 

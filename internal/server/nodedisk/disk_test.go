@@ -1,8 +1,10 @@
 package nodedisk_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -242,4 +244,46 @@ func TestJournalMovesToItsOwnDirectoryAndBack(t *testing.T) {
 	require.NoError(t, os.Remove(f.getPath("journal")))
 	require.NoError(t, os.Rename(flashPath, f.getPath("journal")))
 	require.NoError(t, f.runNode(nil))
+}
+
+func TestFormatRefusesAUsedDiskAfterAStart(t *testing.T) {
+	for name, expected := range map[string]error{
+		"database.dump": nodedisk.ErrNotEmpty, "metadata/000001.sst": nodedisk.ErrNotEmpty, nodedisk.RootFileName: nil,
+	} {
+		f := newFixture(t, map[string]string{name: ""})
+		require.NoError(t, f.runNode(nil))
+		require.ErrorIs(t, f.formatDisk(), expected, name)
+	}
+}
+
+func TestStartRefusesTheDirectoryOfANodeWithOtherRoles(t *testing.T) {
+	roleSets := [][]config.Role{{config.RoleMetadata}, {config.RoleStorage}, {config.RoleMetadata, config.RoleStorage}}
+	for ownerIndex, ownerRoles := range roleSets {
+		for index, roles := range roleSets {
+			for _, name := range []string{"n0", "n1"} {
+				f := newFixture(t, nil)
+				f.settings.Roles = ownerRoles
+				disk, err := nodedisk.Open(fileSystems, f.settings, clusterID)
+				require.NoError(t, err)
+				if slices.Contains(ownerRoles, config.RoleStorage) {
+					store, err := disk.OpenStore()
+					require.NoError(t, err)
+					require.NoError(t, errors.Join(disk.RecordOwner(), store.Close()))
+				}
+				require.NoError(t, errors.Join(disk.RecordOwner(), disk.Close()))
+				identity := disk.GetIdentity()
+
+				f.settings.Name, f.settings.Roles = name, roles
+				disk, err = nodedisk.Open(fileSystems, f.settings, clusterID)
+				if name == "n0" || index == ownerIndex {
+					require.NoError(t, err)
+					require.Equal(t, identity.NodeID, disk.GetIdentity().NodeID)
+					require.NoError(t, disk.Close())
+					continue
+				}
+				require.ErrorIs(t, err, nodedisk.ErrForeignDirectory)
+				require.ErrorIs(t, f.formatDisk(), nodedisk.ErrForeignDirectory)
+			}
+		}
+	}
 }

@@ -1,11 +1,13 @@
 package nodedisk
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"restripe/internal/base/statefile"
 	"restripe/internal/config"
@@ -55,7 +57,9 @@ func (disk *Disk) listEmptyPaths(found *survey) (paths []string, err error) {
 	switch state := found.identity.Storage; {
 	case !found.identity.HasJoined && !hasShardFiles:
 		// A start that the cluster has refused has left an identity file, and nothing of value.
-		if !found.hasIdentityFile {
+		if found.hasIdentityFile {
+			err = disk.refuseFilesOfOtherPrograms()
+		} else {
 			err = disk.refuseUnknownFiles()
 		}
 		return []string{disk.settings.Directory}, err
@@ -67,21 +71,39 @@ func (disk *Disk) listEmptyPaths(found *survey) (paths []string, err error) {
 	return paths, nil
 }
 
+// unusedNames are the entries that the directory of an empty disk may have.
+var unusedNames = []string{
+	"lost+found", lockFileName, identityFormat.FileName,
+	config.ShardSubdirectory, JournalSubdirectory, MetadataSubdirectory,
+}
+
+// refuseFilesOfOtherPrograms is refuseUnknownFiles after a start that the cluster has not admitted. A metadata server
+// has then created an empty store, and it does not start on that of another node.
+func (disk *Disk) refuseFilesOfOtherPrograms() error {
+	names := append(slices.Clone(unusedNames), RootFileName, EpochFileName, filepath.Base(disk.settings.AccessLogFile))
+	err := disk.refuseOtherFiles(disk.settings.Directory, names)
+	if err != nil || disk.getConfiguredOwner().HasMetadataRole {
+		return err
+	}
+	return disk.refuseOtherFiles(disk.getPath(MetadataSubdirectory), unusedNames)
+}
+
 // refuseUnknownFiles fails if a directory without an identity file has replicas, or files of another program.
 func (disk *Disk) refuseUnknownFiles() error {
-	expectedNames := []string{
-		"lost+found", lockFileName, identityFormat.FileName + statefile.TemporarySuffix,
-		config.ShardSubdirectory, JournalSubdirectory, MetadataSubdirectory,
+	return cmp.Or(disk.refuseOtherFiles(disk.settings.Directory, unusedNames),
+		disk.refuseOtherFiles(disk.getPath(MetadataSubdirectory), unusedNames))
+}
+
+// refuseOtherFiles fails if the directory at path has an entry that is none of expectedNames, nor the temporary file of
+// one.
+func (disk *Disk) refuseOtherFiles(path string, expectedNames []string) error {
+	names, err := disk.fileSystems.Metadata.List(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
-	for _, path := range []string{disk.settings.Directory, disk.getPath(MetadataSubdirectory)} {
-		names, err := disk.fileSystems.Metadata.List(path)
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-		for _, name := range names {
-			if !slices.Contains(expectedNames, name) {
-				return fmt.Errorf("%s exists: %w", filepath.Join(path, name), ErrNotEmpty)
-			}
+	for _, name := range names {
+		if !slices.Contains(expectedNames, strings.TrimSuffix(name, statefile.TemporarySuffix)) {
+			return fmt.Errorf("%s exists: %w", filepath.Join(path, name), ErrNotEmpty)
 		}
 	}
 	return nil

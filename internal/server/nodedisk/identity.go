@@ -32,6 +32,8 @@ type Identity struct {
 	// ReplacedName is the name whose holder Format has declared this disk to replace, or empty.
 	ReplacedName string       `json:"replaced_name,omitempty"`
 	Storage      storageState `json:"storage"`
+	// Owner is zero until a binary of level 5 has registered the node.
+	Owner Owner `json:"owner,omitzero"`
 }
 
 var identityFormat = statefile.Format[Identity]{

@@ -1,11 +1,15 @@
 package nodedisk
 
 import (
+	"errors"
 	"fmt"
 	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
+
+// ErrDetached means that a node's directory is no longer the one of its start.
+var ErrDetached = errors.New("has been mounted, unmounted or replaced since the node's start")
 
 // pinnedFS refuses to open, create, rename or remove files once path names another directory than at the start. The
 // state files and the replicas are accessed by path, so a node would otherwise use those of a disk that is mounted
@@ -28,7 +32,7 @@ func PinDirectory(fileSystem vfs.FS, path string) (vfs.FS, error) {
 func (pinned pinnedFS) requireAttached() error {
 	current, err := os.Stat(pinned.path)
 	if err == nil && !os.SameFile(current, pinned.original) {
-		return fmt.Errorf("directory %s has been mounted, unmounted or replaced since the node's start", pinned.path)
+		return fmt.Errorf("directory %s %w", pinned.path, ErrDetached)
 	}
 	return err
 }

@@ -1,11 +1,16 @@
 package nodedisk
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"time"
 
+	"restripe/internal/base/clock"
 	"restripe/internal/storage/shardstore"
 )
+
+const mountCheckInterval = time.Second
 
 // ErrShardsWithoutRole refuses a start that would leave shard files in which nothing erases deleted bytes.
 var ErrShardsWithoutRole = errors.New("the node has shard files but not the storage role")
@@ -22,6 +27,18 @@ func (found *survey) newUnboundFilesError(path string) error {
 			found.identity.getSuperblock().GetFileName()
 	}
 	return fmt.Errorf("%w in %s, whose files may be another node's: %s", shardstore.ErrMissingSuperblock, path, remedy)
+}
+
+// WatchMount fails with ErrDetached if a disk is mounted on the directory before the node has joined. Only the root
+// refuses a node that has started on a bare mount point, and in a cold start the root waits for the node on that disk.
+func (disk *Disk) WatchMount(ctx context.Context) error {
+	for !disk.GetIdentity().HasJoined && clock.Sleep(ctx, mountCheckInterval) == nil {
+		_, err := identityFormat.Load(disk.fileSystems.Metadata, disk.settings.Directory)
+		if errors.Is(err, ErrDetached) {
+			return err
+		}
+	}
+	return nil
 }
 
 // prepareStart gives the directories the state that the node's roles need.

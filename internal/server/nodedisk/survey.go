@@ -45,6 +45,9 @@ func (disk *Disk) runWithSurvey(clusterID string, action func(*survey) error) er
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
+	if err := disk.refuseOtherOwner(stored.Owner); err != nil {
+		return err
+	}
 	found.shards.path, found.journal.path = disk.getPath(config.ShardSubdirectory), disk.getJournalPath()
 	if err := disk.refuseFormerJournal(stored.Storage); err != nil {
 		return err

@@ -51,7 +51,8 @@ func ApplyInfo(node cluster.Node, info cluster.NodeInfo) cluster.Node {
 		node.Epoch++
 	case node.State != cluster.NodeUp:
 		node.ReturnCount++
-	case !hasAnySpaceChanged(node.NodeInfo, info) && node.CertificateSerial == info.CertificateSerial:
+	case !hasAnySpaceChanged(node.NodeInfo, info) && node.CertificateSerial == info.CertificateSerial &&
+		node.Mounts.Directory == info.Mounts.Directory:
 		return node
 	}
 	node.State, node.DownReason, node.OutageDuration, node.HasWorkingDisk = cluster.NodeUp, 0, 0, false

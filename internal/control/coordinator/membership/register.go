@@ -77,10 +77,11 @@ type registrationRelay struct {
 	usageRequests coalesce.Batcher[struct{}, reporting.UsageReport]
 }
 
-// RegisterDelegateHandlers makes server serve RelayRegistration and CountExpectedBytes.
+// RegisterDelegateHandlers makes server serve RelayRegistration, GetNameHolder and CountExpectedBytes.
 func RegisterDelegateHandlers(server *rpc.Server, client *mapclient.Client) {
 	relay := &registrationRelay{client: client}
 	RelayRegistration.Handle(server, relay.relayRegistration)
+	GetNameHolder.Handle(server, relay.getNameHolder)
 	CountExpectedBytes.Handle(server, relay.countExpectedBytes)
 }
 

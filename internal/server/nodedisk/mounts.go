@@ -1,0 +1,59 @@
+package nodedisk
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+
+	"restripe/internal/cluster"
+	"restripe/internal/config"
+)
+
+// ReadMounts returns the mounts of a storage node in the file system of the operating system.
+func ReadMounts(settings config.Server) (cluster.Mounts, error) {
+	disk := &Disk{settings: settings}
+	if !disk.hasStorageRole() {
+		return cluster.Mounts{}, nil
+	}
+	mounts := cluster.Mounts{Directory: settings.Directory}
+	for _, path := range []string{settings.Directory, disk.getPath(config.ShardSubdirectory), disk.getJournalPath()} {
+		mountPoint, err := findMountPoint(path)
+		if err != nil {
+			return mounts, err
+		}
+		if !slices.Contains(mounts.MountPoints, mountPoint) {
+			mounts.MountPoints = append(mounts.MountPoints, mountPoint)
+		}
+	}
+	return mounts, nil
+}
+
+// findMountPoint returns the highest directory above path, or path itself, that is on the same device. The mount table
+// would differ between the server and `restripe format`, because systemd bind-mounts a unit's writable directories.
+func findMountPoint(path string) (string, error) {
+	resolved, err := filepath.EvalSymlinks(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return findMountPoint(filepath.Dir(path))
+	}
+	if err != nil {
+		return "", err
+	}
+	if resolved, err = filepath.Abs(resolved); err != nil {
+		return "", err
+	}
+	for ; resolved != "/"; resolved = filepath.Dir(resolved) {
+		child, childErr := os.Stat(resolved)
+		parent, parentErr := os.Stat(filepath.Dir(resolved))
+		if err := errors.Join(childErr, parentErr); err != nil {
+			return "", err
+		}
+		if child.Sys().(*syscall.Stat_t).Dev != parent.Sys().(*syscall.Stat_t).Dev {
+			break
+		}
+	}
+	return strings.TrimSuffix(resolved, "/") + "/", nil
+}
