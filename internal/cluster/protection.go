@@ -30,6 +30,7 @@ type ProtectionRecord struct {
 	FailureDomain    placement.Domain  `json:"failure_domain"`
 	DeclinedDomain   placement.Domain  `json:"declined_domain"`
 	RevokedSerials   SerialSet         `json:"revoked_serials,omitempty"`
+	Restrictions     RestrictionLog    `json:"restrictions,omitzero"`
 	// Levels keep an incompatible binary from starting on the node's directory.
 	Levels release.Levels `json:"levels"`
 	// Labels are the confirmed rack and cohort of the node that stores the record.
@@ -46,6 +47,7 @@ func (current *Config) GetProtectionRecord() ProtectionRecord {
 		FailureDomain:    current.FailureDomain,
 		DeclinedDomain:   current.DeclinedDomain,
 		RevokedSerials:   current.RevokedSerials,
+		Restrictions:     current.Restrictions,
 		Levels:           current.GetLevels(),
 	}
 }
@@ -59,6 +61,7 @@ func (current *Config) AdoptProtectionRecords(records []ProtectionRecord) {
 			newest = record
 		}
 	}
+	current.Restrictions = newest.Restrictions
 	current.FailureDomain = newest.FailureDomain
 	current.DeclinedDomain = newest.DeclinedDomain
 	current.RevokedSerials = current.RevokedSerials.AddSerials(newest.RevokedSerials.ListSerials()...)

@@ -1,8 +1,10 @@
 package config
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -18,19 +20,37 @@ func (admin Admin) GetMasterKeyFile() string {
 	return cmp.Or(admin.MasterKeyFile, filepath.Join(filepath.Dir(admin.CredentialsFile), MasterKeyFileName))
 }
 
-// AddMasterKey appends a new key to the file at path, which it creates if necessary.
+// AddMasterKey appends a new key to the file at path, which it creates if necessary. It keeps the file's text, and a
+// symbolic link to it.
 func AddMasterKey(path string) (keyring.MasterKey, error) {
-	keys, err := keyring.ReadMasterKeys(path)
-	if err != nil {
-		return keyring.MasterKey{}, err
+	key := keyring.GenerateMasterKey()
+	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
+		return key, WriteMasterKeys(path, keyring.MasterKeys{key})
 	}
-	keys = append(keys, keyring.GenerateMasterKey())
-	return keys.GetNewest(), WriteMasterKeys(path, keys)
+	path, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return key, fmt.Errorf("find the master key file: %w", err)
+	}
+	if _, err := keyring.ReadMasterKeys(path); err != nil {
+		return key, err
+	}
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return key, err
+	}
+	if !bytes.HasSuffix(content, []byte("\n")) {
+		content = append(content, '\n')
+	}
+	return key, writeMasterKeyFile(path, key.AppendLine(content))
 }
 
 // WriteMasterKeys returns once the file and its name are durable.
 func WriteMasterKeys(path string, keys keyring.MasterKeys) error {
-	if err := WriteSecretFile(path, keys.EncodeFile()); err != nil {
+	return writeMasterKeyFile(path, keys.EncodeFile())
+}
+
+func writeMasterKeyFile(path string, content []byte) error {
+	if err := WriteSecretFile(path, content); err != nil {
 		return err
 	}
 	directory, err := os.Open(filepath.Dir(path))

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
+	"reflect"
 	"sync"
 	"sync/atomic"
 
@@ -78,7 +79,7 @@ func (file *protectionFile) storeRecord(_ context.Context, record cluster.Protec
 	if saved.InitializationID == record.InitializationID && saved.Version.IsAfter(record.Version) {
 		record = saved
 	}
-	if record == saved && file.isSynced {
+	if reflect.DeepEqual(record, saved) && file.isSynced {
 		return metadata.Empty{}, nil
 	}
 	if err := protectionFormat.Save(file.directory.fileSystem, file.directory.path, record); err != nil {

@@ -127,7 +127,7 @@ func describePendingRecords(clusterMap *cluster.Map, pendingIDs, requiredIDs []t
 		}
 	}
 	if nodeCount := len(clusterMap.ListNodes(isCounted)); pendingCount > 0 && 2*pendingCount >= nodeCount {
-		return fmt.Sprintf("only %d of %d storage nodes have stored the failure domain, so a restore could revert it",
+		return fmt.Sprintf("only %d of %d storage nodes have stored the change, so a restore could revert it",
 			nodeCount-pendingCount, nodeCount)
 	}
 	return ""

@@ -70,6 +70,7 @@ type Backup struct {
 	// removedNodeIDs includes the removed nodes that have left clusterMap.
 	removedNodeIDs []topology.NodeID
 	audit          metadata.SnapshotAudit
+	restrictions   cluster.RestrictionLog
 }
 
 func getTabletPath(directory string, id tablet.ID) string {
@@ -164,6 +165,10 @@ func (backup *Backup) addRootRecord(record tablet.Record) error {
 	}
 	if ring, isRing, err := access.ParseRingRecord(record); isRing {
 		backup.ring, backup.MasterKey = ring, ring.GetMasterKey()
+		return err
+	}
+	if log, isLog, err := access.ParseRestrictionRecord(record); isLog {
+		backup.restrictions = log
 		return err
 	}
 	if id, isRemovedNode := membership.ParseRemovedNodeRecord(record); isRemovedNode {

@@ -44,6 +44,9 @@ func (client *Client) GetCustomer(ctx context.Context, name string) (CustomerRep
 // ChangeCustomer changes the limits or the suspension of a customer.
 func (client *Client) ChangeCustomer(ctx context.Context, change access.CustomerChange) (CustomerReport, error) {
 	customer, err := adminconn.CallRoot(ctx, client.Conn, access.ChangeCustomer, change)
+	if err == nil && change.IsSuspended != nil {
+		err = client.WaitForRestrictions(ctx)
+	}
 	if err == nil && change.QuotaBytes != nil {
 		ctx, cancel := context.WithTimeout(ctx, quotaMeasurementTimeout)
 		defer cancel()

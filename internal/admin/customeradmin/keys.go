@@ -61,14 +61,20 @@ func (client *Client) CreateKey(ctx context.Context, request KeyRequest) (KeyRep
 // RevokeKey disables a key permanently.
 func (client *Client) RevokeKey(ctx context.Context, accessKey string) (KeyReport, error) {
 	key, err := adminconn.CallRoot(ctx, client.Conn, access.RevokeKey, accessKey)
-	return newKeyReport(key), err
+	if err != nil {
+		return KeyReport{}, err
+	}
+	return newKeyReport(key), client.WaitForRestrictions(ctx)
 }
 
 // SetGrant replaces the rights of a key on the bucket and prefix of grant.
 func (client *Client) SetGrant(ctx context.Context, accessKey string, grant access.Grant) (KeyReport, error) {
 	key, err := adminconn.CallRoot(ctx, client.Conn, access.SetGrant,
 		access.GrantRequest{AccessKey: accessKey, Grant: grant})
-	return newKeyReport(key), err
+	if err != nil {
+		return KeyReport{}, err
+	}
+	return newKeyReport(key), client.WaitForRestrictions(ctx)
 }
 
 // ListKeys returns the keys of customer, or all keys for "", ordered by customer and creation time.

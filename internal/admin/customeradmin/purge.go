@@ -87,7 +87,10 @@ func (run *purge) purgeBuckets(ctx context.Context) error {
 		}
 		if len(buckets) == 0 {
 			_, err := adminconn.CallRoot(ctx, run.client.Conn, access.ResetCustomer, access.GetCustomer(ctx))
-			return err
+			if err != nil {
+				return err
+			}
+			return run.client.WaitForRestrictions(ctx)
 		}
 		tasks, ctx := errgroup.WithContext(ctx)
 		tasks.SetLimit(purgeConcurrency)

@@ -114,10 +114,11 @@ func (client *Client) changeRing(
 	if _, err := adminconn.CallRoot(ctx, client.Conn, access.ReplaceRing, ring); err != nil {
 		return EncryptionStatus{}, err
 	}
-	for sealedCount := 1; sealedCount > 0; {
-		if sealedCount, err = adminconn.CallRoot(ctx, client.Conn, access.SealSecrets, metadata.Empty{}); err != nil {
-			return EncryptionStatus{}, fmt.Errorf("encrypt the S3 secrets: %w", err)
-		}
+	if err := client.SealSecrets(ctx); err != nil {
+		return EncryptionStatus{}, err
+	}
+	if err := client.WaitForRestrictions(ctx); err != nil {
+		return EncryptionStatus{}, err
 	}
 	return client.GetEncryptionStatus(ctx)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"restripe/internal/admin/backup"
+	"restripe/internal/base/keyring"
 )
 
 // BackUpMetadata writes a backup into a new directory.
@@ -24,10 +25,20 @@ func (client *Client) RestoreMetadata(
 			return nil, err
 		}
 	}
-	options := backup.RestoreOptions{ClusterID: client.ClusterID, Seeds: client.Seeds, RestoreRisks: risks}
+	masters, err := keyring.ReadMasterKeys(client.MasterKeyPath)
+	if err != nil && !risks.MayLackMasterKey {
+		return nil, err
+	}
+	options := backup.RestoreOptions{
+		ClusterID: client.ClusterID, Seeds: client.Seeds, MasterKeys: masters, RestoreRisks: risks,
+	}
 	report, err := opened.Restore(ctx, client.Cluster.RPC, options)
 	if err != nil {
 		return nil, err
 	}
-	return report, client.WaitUntilReady(ctx, nil)
+	if err := client.WaitUntilReady(ctx, nil); err != nil {
+		return report, err
+	}
+	// The backup may precede the cluster's first master key.
+	return report, client.SealSecrets(ctx)
 }

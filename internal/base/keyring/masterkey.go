@@ -96,10 +96,14 @@ func parseMasterKey(fields []string) (MasterKey, error) {
 func (keys MasterKeys) EncodeFile() []byte {
 	content := []byte(masterKeyFileHeader)
 	for _, key := range keys {
-		encoded := base64.StdEncoding.EncodeToString(key.secret[:])
-		content = fmt.Appendln(content, masterKeyPrefix, key.Fingerprint, encoded)
+		content = key.AppendLine(content)
 	}
 	return content
+}
+
+// AppendLine appends the line of key to the content of a file.
+func (key MasterKey) AppendLine(content []byte) []byte {
+	return fmt.Appendln(content, masterKeyPrefix, key.Fingerprint, base64.StdEncoding.EncodeToString(key.secret[:]))
 }
 
 // ListFingerprints keeps the order of keys.

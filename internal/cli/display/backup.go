@@ -11,6 +11,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"restripe/internal/admin/backup"
+	"restripe/internal/cluster"
 )
 
 // PrintBackup describes a backup that has been verified.
@@ -43,4 +44,28 @@ func PrintRestore(output io.Writer, report *backup.RestoreReport) {
 			english.Plural(int(report.LostRowCount), "row is", "rows are"))
 	}
 	fmt.Fprintf(output, "%s that the backup does not list are quarantined.\n", FormatBytes(report.QuarantinedBytes))
+	printAccessReport(output, report.AccessReport)
+	fmt.Fprintln(output, "Other changes after the backup are lost: objects, locks, new keys, quotas, settings, default "+
+		"encryption, audit events, and the traffic in `restripe usage`.")
+}
+
+var restrictionFormats = map[cluster.RestrictionKind]string{
+	cluster.KeyRevocation:       "Access key %s stays revoked.\n",
+	cluster.RightsReduction:     "Access key %s has lost rights since the backup, and now has none: grant them again.\n",
+	cluster.CustomerSuspension:  "Customer %s stays suspended.\n",
+	cluster.MasterKeyActivation: "Master key %s stays active.\n",
+}
+
+func printAccessReport(output io.Writer, report backup.AccessReport) {
+	for _, entry := range report.RepeatedRestrictions {
+		fmt.Fprintf(output, restrictionFormats[entry.Kind], entry.Subject)
+	}
+	if report.MayLackRestrictions {
+		fmt.Fprintln(output, "Keys that were revoked, and customers that were suspended, after the backup may work "+
+			"again: check `restripe key list`, and repeat those changes.")
+	}
+	if report.InactiveMasterKey != "" {
+		fmt.Fprintf(output, "Master key %s is not active: run `restripe encryption activate` before you delete an "+
+			"earlier key.\n", report.InactiveMasterKey)
+	}
 }

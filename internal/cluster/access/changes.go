@@ -47,6 +47,9 @@ func storeChanges(transaction *tablet.Transaction, changes Changes) error {
 	if err != nil {
 		return err
 	}
+	if err := logRestrictions(transaction, changes); err != nil {
+		return err
+	}
 	var entry changeLogEntry
 	for _, key := range changes.Keys {
 		keyTable.Put(transaction, []byte(key.AccessKey), key)

@@ -152,7 +152,8 @@ func updateProtection(editor Editor) {
 	}
 	if next.FailureDomain == editor.FailureDomain && next.DeclinedDomain == editor.DeclinedDomain &&
 		next.RevokedSerials == editor.RevokedSerials && next.GetLevels() == editor.GetLevels() &&
-		next.ShardAccessKey == editor.ShardAccessKey {
+		next.ShardAccessKey == editor.ShardAccessKey &&
+		next.Restrictions.ChangeCount == editor.Restrictions.ChangeCount {
 		return
 	}
 	// A count of 0 tells RaiseFormat that the domain has yet to be derived.

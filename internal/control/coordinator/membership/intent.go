@@ -51,6 +51,9 @@ func ApplyIntents(editor mapstore.Editor, request IntentRequest) error {
 			return errkind.NotFound.Errorf("node %s does not exist", id)
 		}
 		if intent.IsRemoved {
+			if err := editor.Restore.RefuseRemoval(node); err != nil {
+				return err
+			}
 			node.State = cluster.NodeReplaced
 			if node.IsPlannedOutage() {
 				node.DownReason = 0

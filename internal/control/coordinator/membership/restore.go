@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"restripe/internal/base/errkind"
+	"restripe/internal/base/keyring"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/access"
 	"restripe/internal/config"
 	"restripe/internal/control/coordinator/liveness"
 	"restripe/internal/control/coordinator/mapstore"
@@ -39,6 +41,8 @@ type ReleaseRequest struct {
 type RestoredMap struct {
 	Map          cluster.Delta
 	ReachedNodes []cluster.NodeInfo
+	// Ring replaces that of the backup, if Map.Config.Restrictions has a later activation of a master key.
+	Ring *keyring.Ring `cbor:",omitempty"`
 }
 
 // ParseRemovedNodeRecord returns the ID in a record of the root tablet that marks a node as removed.
@@ -64,6 +68,9 @@ func finishRestore(
 		return metadata.Empty{}, mapstore.ApplyEdit(new(cluster.Map).ApplyDelta(request.Map), transaction, func(
 			editor mapstore.Editor,
 		) error {
+			if err := access.RepeatRestrictions(transaction, editor.Restrictions, request.Ring); err != nil {
+				return err
+			}
 			return putRestoredMap(editor, request.ReachedNodes)
 		})
 	})

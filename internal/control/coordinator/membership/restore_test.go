@@ -36,7 +36,7 @@ func TestRestoreGivesRunningNodesNewEpochs(t *testing.T) {
 		Config: &cluster.Config{Settings: metadata.NewDefaultSettings()},
 		Nodes:  []cluster.Node{{NodeInfo: info, State: cluster.NodeUp, Epoch: 3}},
 	}
-	_, err := finishRestore(t.Context(), leader, tablet.RequestID{}, RestoredMap{backup, []cluster.NodeInfo{info}})
+	_, err := finishRestore(t.Context(), leader, tablet.RequestID{}, RestoredMap{backup, []cluster.NodeInfo{info}, nil})
 	require.NoError(t, err)
 	restored, err := mapstore.New().ViewMap(t.Context(), leader)
 	require.NoError(t, err)

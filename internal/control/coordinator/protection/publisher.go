@@ -1,5 +1,5 @@
-// Package protection has every node store the failure domain, the revoked certificates and the format levels, so that
-// the restore of an older backup cannot revert them.
+// Package protection has every node store the failure domain, the revoked certificates, the restrictions of access
+// and the format levels, so that the restore of an older backup cannot revert them.
 //
 // A format level becomes active only after every node that is up has stored that it is required.
 package protection
@@ -118,6 +118,7 @@ func (publisher *Publisher) ListTasks() []mapstore.Task {
 			Description: "store the failure domain on the nodes", Interval: protectionCheckInterval,
 			Run: publisher.publishProtection,
 		},
+		{Description: "copy the restrictions", Interval: levelCheckInterval, Run: publisher.copyRestrictions},
 		{Description: "activate the format level", Interval: levelCheckInterval, Run: publisher.activateLevel},
 	}
 }
@@ -244,6 +245,12 @@ func (publisher *Publisher) listPendingProtectionNodes(
 ) ([]topology.NodeID, error) {
 	clusterMap, err := publisher.root.ViewMap(ctx)
 	if err != nil {
+		return nil, err
+	}
+	if err := publisher.copyRestrictions(ctx, clusterMap); err != nil {
+		return nil, err
+	}
+	if clusterMap, err = publisher.root.ViewMap(ctx); err != nil {
 		return nil, err
 	}
 	return cluster.ListNodeIDs(publisher.listPendingNodes(clusterMap)), nil
