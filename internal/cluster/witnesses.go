@@ -23,11 +23,14 @@ func (current *Map) ListClockWitnesses() []topology.Peer {
 	return slices.Concat(firstPeers, otherPeers)
 }
 
-// ListMachineWitnesses returns one node that is up for each known machine.
-func (current *Map) ListMachineWitnesses() map[clock.MachineID]topology.Peer {
+// ListMachineWitnesses returns one node for each known machine, one that is up if possible. The others count only
+// with includesAbsent, and not on ownHost, where another machine ID is that of an earlier boot.
+func (current *Map) ListMachineWitnesses(includesAbsent bool, ownHost string) map[clock.MachineID]topology.Peer {
 	witnesses := map[clock.MachineID]topology.Peer{}
 	for _, node := range current.Nodes {
-		if node.State == NodeUp && node.Machine != 0 {
+		_, isListed := witnesses[node.Machine]
+		mayReturn := includesAbsent && node.State != NodeReplaced && node.GetHost() != ownHost
+		if node.Machine != 0 && (node.State == NodeUp || mayReturn && !isListed) {
 			witnesses[node.Machine] = node.GetPeer()
 		}
 	}

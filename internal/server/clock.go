@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -10,6 +11,9 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/control/coordinator/liveness"
+	"restripe/internal/control/coordinator/mapstore"
+	"restripe/internal/metadata"
+	"restripe/internal/tablet"
 )
 
 // maxAnnouncedWitnessCount is the number of announced nodes, the latest ones, that a server without a map asks for
@@ -31,13 +35,29 @@ func (node *process) listClockWitnesses(ctx context.Context) ([]topology.Peer, e
 	return clusterMap.ListClockWitnesses(), err
 }
 
-func (node *process) listMachineWitnesses(ctx context.Context) (map[clock.MachineID]topology.Peer, error) {
+// listMachineWitnesses uses the map of the server's own replica while the root has no leader. Otherwise the machine that
+// boots first would take itself for the only one.
+func (node *process) listMachineWitnesses(
+	ctx context.Context, includesAbsent bool,
+) (map[clock.MachineID]topology.Peer, error) {
+	ownHost := node.agent.info.GetHost()
 	clusterMap, err := node.waitForFirstMap(ctx)
 	if clusterMap.Version != 0 {
-		return clusterMap.ListMachineWitnesses(), err
+		return clusterMap.ListMachineWitnesses(includesAbsent, ownHost), err
 	}
-	witnesses := node.findMachineWitnesses(context.WithoutCancel(ctx))
-	maps.Copy(witnesses, node.cluster.GetMap().ListMachineWitnesses())
+	found := node.findMachineWitnesses(context.WithoutCancel(ctx))
+	node.restore.mutex.Lock()
+	host := node.restore.host
+	node.restore.mutex.Unlock()
+	if clusterMap = node.cluster.GetMap(); clusterMap.Version == 0 && err != nil && host != nil {
+		if !slices.Contains(host.ListTablets(), metadata.RootTablet) {
+			return found, tablet.ErrUnknownMachines
+		}
+		storedMap, _ := mapstore.ReadStoredMap(host)
+		clusterMap = cmp.Or(storedMap, clusterMap)
+	}
+	witnesses := clusterMap.ListMachineWitnesses(includesAbsent, ownHost)
+	maps.Copy(witnesses, found)
 	return witnesses, err
 }
 

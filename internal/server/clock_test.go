@@ -44,7 +44,7 @@ func TestServerWithoutAMapFindsOtherMachines(t *testing.T) {
 	// The wait for the map takes the caller's whole timeout.
 	ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
 	defer cancel()
-	witnesses, err := node.listMachineWitnesses(ctx)
+	witnesses, err := node.listMachineWitnesses(ctx, true)
 	require.Error(t, err)
 	require.Equal(t, expected, witnesses)
 }

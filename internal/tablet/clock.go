@@ -2,6 +2,7 @@ package tablet
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -29,6 +30,9 @@ const (
 	// minClockCount is the number of clocks up to which other nodes are added to the members of a small tablet.
 	minClockCount = 5
 )
+
+// ErrUnknownMachines means that a host cannot tell whether its cluster has other machines.
+var ErrUnknownMachines = errors.New("the machines of the cluster are unknown")
 
 // clockMethod returns the wall time of a node.
 const clockMethod rpc.Method[clockRequest, wire.WallClock] = "tablet.clock"
@@ -167,7 +171,8 @@ func (sampler *clockSampler) sampleClocks(membership replica.Membership) (isAppl
 		hasQuorum := membership.HasQuorum(func(id topology.NodeID) bool { return hasAnswered[id] })
 		if hasQuorum && round.needsWitnesses() {
 			var witnesses map[clock.MachineID]topology.Peer
-			witnesses, witnessErr = sampler.listMachineWitnesses()
+			witnesses, witnessErr = sampler.listMachineWitnesses(round.wouldTrustOwnClock(sampler.clock))
+			round.hasUnknownMachines = errors.Is(witnessErr, ErrUnknownMachines)
 			selected := round.selectWitnesses(witnesses)
 			sampler.startClockReads(ctx, selected, true, results)
 			pendingCount += len(selected)
@@ -189,13 +194,13 @@ func (sampler *clockSampler) sampleClocks(membership replica.Membership) (isAppl
 	}
 }
 
-func (sampler *clockSampler) listMachineWitnesses() (map[clock.MachineID]topology.Peer, error) {
+func (sampler *clockSampler) listMachineWitnesses(includesAbsent bool) (map[clock.MachineID]topology.Peer, error) {
 	if sampler.options.ListMachineWitnesses == nil {
 		return map[clock.MachineID]topology.Peer{}, nil
 	}
 	ctx, cancel := context.WithTimeout(sampler.ctx, clockCallTimeout)
 	defer cancel()
-	return sampler.options.ListMachineWitnesses(ctx)
+	return sampler.options.ListMachineWitnesses(ctx, includesAbsent)
 }
 
 // startClockReads sends one result for each of peers to results, which has the capacity for them.

@@ -160,7 +160,9 @@ func startHostWithMachines(
 	}
 	host, err := OpenHost(HostOptions{
 		Directory: "metadata", FileSystem: vfs.NewMem(), Self: self.Peer, Server: self.Server, Client: self.Client,
-		ListMachineWitnesses: func(context.Context) (map[clock.MachineID]topology.Peer, error) { return witnesses, nil },
+		ListMachineWitnesses: func(context.Context, bool) (map[clock.MachineID]topology.Peer, error) {
+			return witnesses, nil
+		},
 	})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, host.Close()) })
@@ -297,4 +299,39 @@ func TestCallerThatContradictsTheLeadersTimeCausesARound(t *testing.T) {
 	require.NoError(t, err)
 	require.Positive(t, readingCount.Load())
 	require.WithinDuration(t, time.Now(), committed, time.Minute)
+}
+
+func TestMachineThatStartsAloneWaitsForATime(t *testing.T) {
+	t.Parallel()
+	var areOthersUp atomic.Bool
+	readVoterTime := func(clock.MachineID) time.Time { return time.Now() }
+	readWitnessTime := func(clock.MachineID) (time.Time, bool) { return time.Now(), areOthersUp.Load() }
+	host, membership := startHostWithMachines(t, []clock.MachineID{0, 0}, 3, readVoterTime, readWitnessTime)
+	sampler := &clockSampler{ctx: t.Context(), clock: clock.NewShared(), transport: host.transport}
+	sampler.options, sampler.hasLossDeclaration = new(host.options), host.HasLossDeclaration
+	listErr := ErrUnknownMachines
+	// The root has marked both other machines down.
+	sampler.options.ListMachineWitnesses = func(
+		ctx context.Context, includesAbsent bool,
+	) (map[clock.MachineID]topology.Peer, error) {
+		if includesAbsent && listErr == nil {
+			return host.options.ListMachineWitnesses(ctx, true)
+		}
+		return nil, listErr
+	}
+	isApplied := func() bool {
+		isApplied, _ := sampler.sampleClocks(membership)
+		return isApplied
+	}
+	require.False(t, isApplied(), "without a map")
+	listErr = nil
+	require.False(t, isApplied(), "without the other machines")
+	areOthersUp.Store(true)
+	require.Eventually(t, isApplied, time.Minute, clockRetryInterval)
+	areOthersUp.Store(false)
+	require.Eventually(t, isApplied, time.Minute, clockRetryInterval, "a confirmed time outlasts the other machines")
+	stepped := clock.ReadWallClock()
+	stepped.WallTime = stepped.WallTime.Add(time.Hour)
+	sampler.clock.ApplyReading(stepped)
+	require.False(t, isApplied(), "the machine's clock differs from that time")
 }

@@ -24,6 +24,7 @@ type clockRound struct {
 	hasWitnesses bool
 	// unresponsiveWitnessCount counts the witnesses that have not answered yet.
 	unresponsiveWitnessCount int
+	hasUnknownMachines       bool
 	// hasLossDeclaration means that an operator has asked the host to go on without absent nodes.
 	hasLossDeclaration bool
 }
@@ -31,6 +32,12 @@ type clockRound struct {
 // needsWitnesses reports whether the median may be one that no other machine confirms, until selectWitnesses is called.
 func (round *clockRound) needsWitnesses() bool {
 	return !round.hasWitnesses && 2*len(clock.SelectConfirmedReadings(round.readings)) <= len(round.readings)
+}
+
+// wouldTrustOwnClock reports whether no earlier time confirms the clock of this machine. The root marks the other
+// machines down within seconds if this one boots first, so their state says nothing about that clock.
+func (round *clockRound) wouldTrustOwnClock(shared *clock.Shared) bool {
+	return !shared.HasTime() || shared.GetSkew(round.readings[0]).Abs() > clock.MaxSkew
 }
 
 func (round *clockRound) hasMachine(machine clock.MachineID) bool {
@@ -76,8 +83,10 @@ func (round *clockRound) mayOmitConfirmation(shared *clock.Shared, isFinal bool)
 	switch {
 	case clock.CountMachines(round.readings) > 1:
 		return isFinal
+	case round.hasUnknownMachines:
+		return false
 	case round.unresponsiveWitnessCount == 1, round.unresponsiveWitnessCount > 1 && round.hasLossDeclaration:
-		// The cluster has to serve without its second machine, but takes no step while that counts as up.
+		// The cluster has to serve without its second machine, but takes no step without it.
 		return isFinal && shared.GetSkew(round.readings[0]).Abs() <= clock.MaxSkew
 	}
 	return round.unresponsiveWitnessCount == 0
