@@ -199,6 +199,19 @@ func (nodes nodeSet) listProtectionRecords() (records []cluster.ProtectionRecord
 	return records
 }
 
+func (nodes nodeSet) listRevokedSerials() map[rpc.SerialNumber]bool {
+	isVisited, isRevoked := map[cluster.SerialSet]bool{}, map[rpc.SerialNumber]bool{}
+	for _, record := range nodes.listProtectionRecords() {
+		if !isVisited[record.RevokedSerials] {
+			isVisited[record.RevokedSerials] = true
+			for _, serial := range record.RevokedSerials.ListSerials() {
+				isRevoked[serial] = true
+			}
+		}
+	}
+	return isRevoked
+}
+
 func (nodes nodeSet) listInfos() (infos []cluster.NodeInfo) {
 	for _, node := range nodes {
 		infos = append(infos, node.Info)
@@ -233,7 +246,8 @@ func (nodes nodeSet) requireDistinctNames() error {
 
 // listMissingNodes returns the names of the backup's storage nodes whose disks have not answered, and the addresses of
 // such announced nodes. It fails if they are more than maxMissingCount, or no minority of the backup's: some node must
-// have seen the epoch of every earlier restore.
+// have seen the epoch of every earlier restore. Those with a revoked certificate, such as removed ones, cannot answer
+// and do not count for that majority. A node that stores the revocation also stores the epoch of that time.
 func (nodes nodeSet) listMissingNodes(backupNodes []cluster.Node, maxMissingCount int) (names []string, err error) {
 	storageCount, laterAddresses := 0, map[topology.NodeID]string{}
 	for peer := range nodes.listAnnouncedNodes() {
@@ -241,6 +255,7 @@ func (nodes nodeSet) listMissingNodes(backupNodes []cluster.Node, maxMissingCoun
 			laterAddresses[peer.ID] = peer.Address
 		}
 	}
+	revokedCount, revokedSerials := 0, nodes.listRevokedSerials()
 	for _, node := range backupNodes {
 		delete(laterAddresses, node.ID)
 		if node.State.NeedsRebuild() || !node.HasRole(config.RoleStorage) {
@@ -248,12 +263,15 @@ func (nodes nodeSet) listMissingNodes(backupNodes []cluster.Node, maxMissingCoun
 		}
 		if storageCount++; nodes[node.ID].Info.ID == 0 {
 			names = append(names, node.Name)
+			if revokedSerials[node.CertificateSerial] {
+				revokedCount++
+			}
 		}
 	}
 	slices.Sort(names)
 	description := fmt.Sprintf("%d of the backup's %d storage nodes are unreachable or have a new or failed disk (%s)",
 		len(names), storageCount, strings.Join(names, ", "))
-	if len(names) > 0 && 2*len(names) >= storageCount {
+	if silentCount := len(names) - revokedCount; silentCount > 0 && 2*silentCount >= storageCount-revokedCount {
 		return names, errkind.Unavailable.Errorf("%s, and a restore needs a majority", description)
 	}
 	if addresses := slices.Sorted(maps.Values(laterAddresses)); len(addresses) > 0 {
@@ -270,7 +288,7 @@ func (nodes nodeSet) listMissingNodes(backupNodes []cluster.Node, maxMissingCoun
 func (nodes nodeSet) selectEpoch(backupEpoch volumemeta.RestoreEpoch) (volumemeta.RestoreEpoch, error) {
 	epoch := backupEpoch + 1
 	for _, node := range nodes {
-		epoch = max(epoch, node.Epoch+1)
+		epoch = max(epoch, node.Epoch+1, node.Protection.Version.RestoreEpoch+1)
 	}
 	if epoch > volumemeta.MaxRestoreEpoch {
 		return 0, errkind.Invalid.Errorf("the cluster has had the maximum of %d restores", volumemeta.MaxRestoreEpoch)
