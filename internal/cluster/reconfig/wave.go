@@ -20,7 +20,7 @@ import (
 // PlanWave returns the configuration that starts a wave. It takes over the cohorts of an active wave, and ends the
 // pause of the requested cohorts only. A request that the active wave already covers joins that wave, so its
 // measurement stays whole. A request for verification always starts a new wave, so that no earlier scrub counts. No
-// request removes it.
+// request removes it before a wave of the cohort has finished.
 func PlanWave(current *cluster.Map, request cluster.WaveRequest, now time.Time) (cluster.Config, error) {
 	next := current.Config
 	if err := validateWave(current, request); err != nil {
@@ -47,7 +47,11 @@ func PlanWave(current *cluster.Map, request cluster.WaveRequest, now time.Time) 
 			previous := cluster.CombineProfiles(next.Wave.Previous[cohort], policy.Profile)
 			next.Wave.Targets[cohort], next.Wave.Previous[cohort] = request.Profile, previous
 			next.Wave.OriginIDs[cohort] = next.Wave.ID
-			policy = cluster.Policy{Profile: request.Profile}
+			// Only a wave that has finished has left no volume whose old parity awaits its verification.
+			if !policy.IsFrozen && !current.Wave.HasActiveCohort(cohort) {
+				policy.VerificationWaveID = 0
+			}
+			policy.Profile, policy.IsFrozen = request.Profile, false
 		}
 		if request.Verify {
 			policy.VerificationWaveID = next.Wave.ID

@@ -118,7 +118,7 @@ func TestWaveDoesNotCountLostOrDrainingNodes(t *testing.T) {
 	}
 }
 
-func TestVerificationLastsUntilTheCohortIsConvertedAgain(t *testing.T) {
+func TestVerificationLastsUntilAWaveOfTheCohortHasFinished(t *testing.T) {
 	clusterMap := newTestMap(30)
 	oldVolume, youngVolume := &volumemeta.Volume{
 		Shards: []volumemeta.Shard{{Node: 1}},
@@ -143,6 +143,13 @@ func TestVerificationLastsUntilTheCohortIsConvertedAgain(t *testing.T) {
 	require.Equal(t, verifiedID, clusterMap.GetVerificationWaveID(oldVolume))
 	require.Zero(t, clusterMap.GetVerificationWaveID(youngVolume))
 
+	startWave(t, clusterMap, wideProfile, "old")
+	require.Equal(t, verifiedID, clusterMap.GetVerificationWaveID(oldVolume), "after a cancellation")
+	startWave(t, clusterMap, narrowProfile, "old")
+	startWave(t, clusterMap, wideProfile, "old")
+	require.Equal(t, verifiedID, clusterMap.GetVerificationWaveID(oldVolume), "after a reversal")
+
+	require.NoError(t, SetWaveState(clusterMap, cluster.WaveFinished))
 	startWave(t, clusterMap, wideProfile, "old")
 	require.Zero(t, clusterMap.GetVerificationWaveID(oldVolume))
 }
