@@ -274,3 +274,28 @@ func TestReleaseIsRefusedIfADiskMovesDuringTheRetirement(t *testing.T) {
 		require.ErrorIs(t, planner.CheckRelease(m.rootMap, &before, &m.record.Volume), errkind.Conflict)
 	}
 }
+
+func TestOpenVolumeThatViolatesTheFailureDomainIsSealedWhileItsSplitWaits(t *testing.T) {
+	for name, holdSplit := range map[string]func(*model){
+		"pause": func(m *model) { require.NoError(m.t, m.setWaveState(cluster.WavePaused)) },
+		"no space": func(m *model) {
+			for _, node := range m.nodes {
+				node.setFreeBytes(0)
+			}
+		},
+	} {
+		for _, domain := range sharedDomains {
+			t.Run(fmt.Sprint(name, "/", domain), func(t *testing.T) {
+				m := newModel(t, modelOptions{basis: erasure.Nested, profile: wideProfile, nodeCount: 15, rackCount: 1})
+				m.assignDomains(domain, 3)
+				holdSplit(m)
+				m.syncMaps(cluster.NodeDown)
+				require.Equal(t, planner.Wait, m.decideStep().Action)
+
+				m.nodes[6].Address, m.nodes[6].Rack = "host0:6", "rack0"
+				m.syncMaps(cluster.NodeDown)
+				require.Equal(t, planner.Seal, m.decideStep().Action)
+			})
+		}
+	}
+}

@@ -75,7 +75,8 @@ func TestRelocationLeavesTheRepairReserve(t *testing.T) {
 			m.now, m.record.IsSealed, target.FreeBytes = m.now.Add(time.Minute), isSealed, 0
 			m.syncMaps(cluster.NodeDown)
 			m.runUntil(planner.Wait)
-			require.Equal(t, isSealed, m.record.IsSealed)
+			// The volume that needs the clients' space does not survive the loss of a rack, so it must take no row.
+			require.Equal(t, isSealed || expectedUse == shard.ClientUse, m.record.IsSealed)
 			m.requireNoShardOn(target)
 
 			target.FreeBytes = diskBytes

@@ -22,10 +22,13 @@ func decideSeal(view *volumeView) Step {
 	// A move can take longer than the delay, so a packed volume is sealed when the moves into it have ended.
 	isExhausted := view.Kind != volumemeta.PackedVolume && !exhaustedAt.IsZero() &&
 		view.Now.Sub(exhaustedAt) > exhaustedSealDelay
+	isMoveDestination := slices.Contains(view.MoveDestinations, view.ID)
+	// A move checks its destination when it commits, and ends without a failure.
+	isUnprotected := !isMoveDestination && !view.Map.SurvivesFailureDomain(&view.Volume)
 	needsSeal := slices.ContainsFunc(view.Shards, view.isUnhealthy) ||
 		slices.ContainsFunc(view.Shards, view.isOutOfService) || isExhausted ||
 		view.PrecedesCollection(&view.Volume) || view.Map.HasCancelledProfile(&view.Volume) ||
-		view.isScrubDue()
+		view.isScrubDue() || isUnprotected
 	isConversion := false
 	if !needsSeal {
 		change := selectStep(view, decideConversion, decideRelocation)
@@ -33,7 +36,7 @@ func decideSeal(view *volumeView) Step {
 			return change
 		}
 		if view.CreationWave == view.Map.Wave.ID &&
-			(view.Now.Sub(view.CreatedAt) < placementSealDelay || slices.Contains(view.MoveDestinations, view.ID)) {
+			(view.Now.Sub(view.CreatedAt) < placementSealDelay || isMoveDestination) {
 			return newWait(errors.New("the volume was placed around unreachable nodes"))
 		}
 		isConversion = change.Class == qos.ClassConversion

@@ -125,6 +125,8 @@ func (summary *volumeSummary) addBacklogs(clusterMap *cluster.Map, state volumem
 	if isDegraded || isRepairing || step.Action == planner.Retire && state.RetiringProfile == nil ||
 		planner.AwaitsRepairStep(state, clusterMap) {
 		summary.repair.AddVolume(state.ID, step.OmitBlockedConversion())
+	} else if !clusterMap.SurvivesFailureDomain(&state.Volume) && !clusterMap.NeedsLostNodes(state.Profile) {
+		summary.repair.AddVolume(state.ID, describeUnprotectedVolume(clusterMap, state.Profile, step))
 	}
 	if state.Verified.Epoch < clusterMap.ScrubEpoch || state.Verified.IsPartial {
 		summary.scrub.AddVolume(state.ID, step.OmitBlockedConversion())
@@ -137,6 +139,18 @@ func (summary *volumeSummary) addBacklogs(clusterMap *cluster.Map, state volumem
 		isBlocked := step.IsBlocked && (isReclaiming || step.Action == planner.Punch || step.Action == planner.Trim)
 		summary.collection.AddVolume(state.ID, planner.Step{Err: step.Err, IsBlocked: isBlocked})
 	}
+}
+
+// describeUnprotectedVolume returns the entry in Summary.Repair of a volume that does not survive the failure domain,
+// and that no relocation can help now. step is its next step.
+func describeUnprotectedVolume(clusterMap *cluster.Map, profile erasure.Profile, step planner.Step) planner.Step {
+	err := fmt.Errorf("its %s layout would not survive the loss of a %s", profile, clusterMap.FailureDomain)
+	if step.Err != nil {
+		err = fmt.Errorf("%w: %w", err, step.Err)
+	} else if step.IsIdle() {
+		err = fmt.Errorf("%w: too few %ss have nodes in service with free space", err, clusterMap.FailureDomain)
+	}
+	return planner.Step{Err: err, IsBlocked: step.IsBlocked || step.Action == planner.Wait}
 }
 
 func (summary *volumeSummary) addWaveProgress(

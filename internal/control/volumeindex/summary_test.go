@@ -43,7 +43,7 @@ func TestRetirementOfAConversionAwaitsNoRepair(t *testing.T) {
 	}
 }
 
-func TestRepairBacklogHasVolumeWhoseRelocationIsPossible(t *testing.T) {
+func TestRepairBacklogHasVolumeThatAwaitsItsRelocation(t *testing.T) {
 	for _, isSealed := range []bool{false, true} {
 		index := newTestIndex(4*controltest.RackCount*controltest.CohortCount, 1)
 		entry, environment := index.Entries[0], index.Environment
@@ -63,9 +63,10 @@ func TestRepairBacklogHasVolumeWhoseRelocationIsPossible(t *testing.T) {
 			entry.State.Shards[slot].Node, entry.State.Shards[slot].IsTrimmed = firstNode+topology.NodeID(slot*controltest.RackCount*controltest.CohortCount), false
 		}
 		setFreeBytes(0)
-		require.Zero(t, entry.summary.repair.VolumeCount, "no node has space")
+		require.Equal(t, 1, entry.summary.repair.VolumeCount, "no node has space")
 		setFreeBytes(1 << 40)
 		require.Equal(t, 1, entry.summary.repair.VolumeCount, "the next step is %s", entry.Step.Action)
+		require.Zero(t, entry.summary.repair.BlockedCount)
 	}
 }
 
@@ -202,5 +203,41 @@ func TestWaveAwaitsCopyThatKeptTheWiderProfile(t *testing.T) {
 		state.Kind, summary = volumemeta.PackedVolume, volumeSummary{}
 		summary.addWaveProgress(&clusterMap, state, planner.Step{})
 		require.Zero(t, summary.createdInWaveAt, "a packed volume of profile %s", profile)
+	}
+}
+
+// The volume has a slot on each of 15 nodes in 5 racks, until node 15 moves to the first rack.
+func TestRepairBacklogHasVolumeThatViolatesTheFailureDomain(t *testing.T) {
+	moveNode := func(clusterMap *cluster.Map) *cluster.Map {
+		return clusterMap.PreviewNodes([]topology.NodeID{15}, func(node *cluster.Node) { node.Rack = "r0" })
+	}
+	paused := moveNode(controltest.NewRackMap(6, 3, 3, 3, 3, 3))
+	paused.Pause.IsDefault = true
+	withSpare := moveNode(controltest.NewRackMap(12, 3, 3, 3, 3, 3, 1))
+	for name, test := range map[string]struct {
+		clusterMap                          *cluster.Map
+		expectedCount, expectedBlockedCount int
+	}{
+		"unchanged racks": {controltest.NewRackMap(6, 3, 3, 3, 3, 3), 0, 0},
+		"running split":   {moveNode(controltest.NewRackMap(6, 3, 3, 3, 3, 3)), 1, 0},
+		"paused split":    {paused, 1, 1},
+		"full spare":      {controltest.ChangeRack(withSpare, 5, controltest.NodeOutages["full"]), 1, 1},
+		"lost rack":       {controltest.ChangeRack(withSpare, 5, controltest.NodeOutages["lost"]), 0, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			states, environment := controltest.NewVolumes(controltest.RackCount*controltest.CohortCount, 1)
+			state := states[0]
+			for slot := range state.Shards {
+				state.Shards[slot].Node = topology.NodeID(slot + 1)
+			}
+			environment.Map = test.clusterMap
+			var summary volumeSummary
+			summary.addBacklogs(test.clusterMap, state, planner.Decide(state, environment))
+			require.Equal(t, test.expectedCount, summary.repair.VolumeCount)
+			require.Equal(t, test.expectedBlockedCount, summary.repair.BlockedCount)
+			for _, blocked := range summary.repair.Blocked {
+				require.Contains(t, blocked.Reason, "12+3 layout would not survive the loss of a rack")
+			}
+		})
 	}
 }

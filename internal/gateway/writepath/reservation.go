@@ -6,8 +6,10 @@ import (
 	"slices"
 	"sync"
 	"time"
+	"weak"
 
 	"restripe/internal/base/topology"
+	"restripe/internal/cluster"
 	"restripe/internal/cluster/mapclient"
 	"restripe/internal/control/volumeapi"
 	"restripe/internal/metadata"
@@ -49,6 +51,21 @@ type reservationKey struct {
 type heldReservation struct {
 	volumeapi.Reservation
 	receivedAt time.Time
+	// checkedMap is the latest map under which isUsable has held. It is weak, because an idle pool would keep it alive.
+	checkedMap weak.Pointer[cluster.Map]
+}
+
+// isUsable reports whether a row in the reservation's volume has full protection under clusterMap.
+func (held *heldReservation) isUsable(clusterMap *cluster.Map) bool {
+	if held.checkedMap.Value() == clusterMap {
+		return true
+	}
+	isUnhealthy := func(entry volumemeta.Shard) bool { return !clusterMap.IsShardHealthy(entry) }
+	if slices.ContainsFunc(held.Volume.Shards, isUnhealthy) || !clusterMap.SurvivesFailureDomain(&held.Volume) {
+		return false
+	}
+	held.checkedMap = weak.Make(clusterMap)
+	return true
 }
 
 func newReservationPool(client *mapclient.Client) *reservationPool {
@@ -92,7 +109,8 @@ func (pool *reservationPool) takeBlocks(
 	pool.mutex.Lock()
 	defer pool.mutex.Unlock()
 	unused := pool.unused[key]
-	pool.unused[key] = append(unused[max(0, len(unused)+1-maxReservations):], &heldReservation{reservation, time.Now()})
+	pool.unused[key] = append(unused[max(0, len(unused)+1-maxReservations):],
+		&heldReservation{Reservation: reservation, receivedAt: time.Now()})
 	return &reservation.Volume, blocks, nil
 }
 
@@ -143,10 +161,7 @@ func (pool *reservationPool) takeUnusedBlocks(
 	pool.mutex.Lock()
 	defer pool.mutex.Unlock()
 	pool.unused[key] = slices.DeleteFunc(pool.unused[key], func(reservation *heldReservation) bool {
-		return reservation.Blocks.Count == 0 ||
-			slices.ContainsFunc(reservation.Volume.Shards, func(entry volumemeta.Shard) bool {
-				return !clusterMap.IsShardHealthy(entry)
-			})
+		return reservation.Blocks.Count == 0 || !reservation.isUsable(clusterMap)
 	})
 	fitting := slices.DeleteFunc(slices.Clone(pool.unused[key]), func(reservation *heldReservation) bool {
 		return reservation.Blocks.Count < blockCount ||
