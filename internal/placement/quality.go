@@ -5,6 +5,7 @@
 package placement
 
 import (
+	"iter"
 	"slices"
 
 	"restripe/internal/erasure"
@@ -40,6 +41,30 @@ func Evaluate(dataSlots int, profile erasure.Profile, slots []Node) Quality {
 		}
 	}
 	return quality
+}
+
+// CountRackChunks yields, for each stripe of profile, each of its racks with the number of its chunks there.
+func CountRackChunks(dataSlots int, profile erasure.Profile, slots []Node) iter.Seq2[string, int] {
+	return func(yield func(string, int) bool) {
+		volume := newVolume(dataSlots, profile, slots)
+		for stripe := range volume.getStripeCount() {
+			nodes := volume.listStripeNodes(stripe)
+			for index, node := range nodes {
+				isFirstInRack := countInRack(nodes[:index], node.Rack) == 0
+				if isFirstInRack && !yield(node.Rack, countInRack(nodes, node.Rack)) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// GetMaxRackChunkCount returns the most chunks of a stripe of profile that the loss of one rack costs.
+func GetMaxRackChunkCount(dataSlots int, profile erasure.Profile, slots []Node) (maxCount int) {
+	for _, chunkCount := range CountRackChunks(dataSlots, profile, slots) {
+		maxCount = max(maxCount, chunkCount)
+	}
+	return maxCount
 }
 
 // volume is a possibly incomplete assignment of nodes to slots.

@@ -20,6 +20,9 @@ type RackLoss struct {
 	VolumeCount              float64
 	// Delay precedes the repair. FullRepairTime is the time in which the other nodes can read all volumes.
 	Delay, FullRepairTime time.Duration
+	// StoredFractions holds, by chunk count, the fraction of the stored stripes that have that many chunks in the rack.
+	// It replaces a smaller fraction of the proportional spread.
+	StoredFractions map[int]float64
 }
 
 // lossClass is the volumes whose stripes have lost up to lostChunkCount chunks.
@@ -30,24 +33,27 @@ type lossClass struct {
 	start, end time.Duration
 }
 
-// listClasses returns the classes in the order of their repair. The rack has one of two consecutive numbers of chunks
-// of each stripe, and at most as many as that has parities.
+// listClasses returns the classes in the order of their repair. In a proportional spread, the rack has one of two
+// consecutive numbers of chunks of each stripe, and at most as many as that has parities.
 func (loss RackLoss) listClasses() (classes []lossClass) {
 	if loss.LostNodeCount == 0 {
 		return nil
 	}
 	meanCount := float64(loss.Profile.GetWidth()*loss.LostNodeCount) / float64(loss.NodeCount)
 	lowCount, highFraction := math.Modf(min(meanCount, float64(loss.Profile.ParityCount)))
+	spreadFractions := map[int]float64{int(lowCount): 1 - highFraction, int(lowCount) + 1: highFraction}
 	stripesPerVolume := float64(loss.DataSlots / loss.Profile.DataCount)
-	stripeCount := loss.VolumeCount * stripesPerVolume
-	// A volume is repaired as a whole, at the rank of its worst stripe.
-	highTime := time.Duration((1 - math.Pow(1-highFraction, stripesPerVolume)) * float64(loss.FullRepairTime))
-	if highFraction > 0 {
-		classes = append(classes, lossClass{int(lowCount) + 1, stripeCount * highFraction, loss.Delay, loss.Delay + highTime})
-	}
-	if lowCount > 0 {
-		start, end := loss.Delay+highTime, loss.Delay+loss.FullRepairTime
-		classes = append(classes, lossClass{int(lowCount), stripeCount * (1 - highFraction), start, end})
+	start, laterFraction := loss.Delay, 1.0
+	for chunkCount := loss.Profile.ParityCount; chunkCount > 0; chunkCount-- {
+		fraction := min(laterFraction, max(spreadFractions[chunkCount], loss.StoredFractions[chunkCount]))
+		if fraction <= 0 {
+			continue
+		}
+		laterFraction -= fraction
+		// A volume is repaired as a whole, at the rank of its worst stripe.
+		end := loss.Delay + time.Duration((1-math.Pow(laterFraction, stripesPerVolume))*float64(loss.FullRepairTime))
+		classes = append(classes, lossClass{chunkCount, loss.VolumeCount * stripesPerVolume * fraction, start, end})
+		start = end
 	}
 	return classes
 }

@@ -320,3 +320,28 @@ func TestDrainFinishesBesideADeadNodeOfAnotherRack(t *testing.T) {
 	}
 	require.NoError(t, violation)
 }
+
+// Each stripe has at most 2 chunks in one of 6 racks, and a seventh rack has 3 empty nodes.
+func TestRebalanceKeepsTheParitiesThatARackLossLeaves(t *testing.T) {
+	m := newMoveModel(t, narrowProfile, 15, 6)
+	for range 3 {
+		m.addNode("added")
+	}
+	m.record.IsSealed = true
+	m.setRebalance(true)
+	m.syncMaps(cluster.NodeDown)
+	balance := planner.Balance{}
+	for index, node := range m.nodes {
+		load := planner.NodeLoad{TargetBytes: 100 * shard.BlockSize}
+		// Only the nodes of the first stripe's data have a surplus.
+		if index < narrowProfile.DataCount {
+			load.StoredBytes = 2 * load.TargetBytes
+		} else if node.Rack != "added" {
+			load.StoredBytes = load.TargetBytes
+		}
+		balance[node.ID] = load
+	}
+	step, _ := planner.NewRebalancer(m.getEnvironment(), balance).PlanMove(m.readVolumeState())
+	require.Equal(t, planner.Begin, step.Action)
+	require.Len(t, step.Next.Operation.Pending, 2, "the added rack takes 2 chunks of the stripe")
+}

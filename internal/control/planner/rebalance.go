@@ -9,6 +9,7 @@ import (
 	"restripe/internal/base/qos"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
+	"restripe/internal/erasure"
 	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/placement"
 )
@@ -136,7 +137,7 @@ func (rebalancer *Rebalancer) placeInPrimaryCohort(view *volumeView, slots []pla
 		_, isIncluded := rebalancer.Balance[topology.NodeID(node.ID)]
 		return isIncluded && isInCohort(node)
 	})
-	return placed, isPlaced && !losesMergeHostTolerance(view, placed)
+	return placed, isPlaced && !losesMergeHostTolerance(view, placed) && !weakensRackSpread(view, placed)
 }
 
 // losesMergeHostTolerance reports whether a pending merge passes checkTargetPlacement on the current slots and not on
@@ -145,6 +146,19 @@ func losesMergeHostTolerance(view *volumeView, slots []placement.Node) bool {
 	target := view.Map.GetTargetProfile(&view.Volume)
 	return isMerge(view.Profile, target) && checkTargetPlacement(view, target, slots) != nil &&
 		checkTargetPlacement(view, target, view.listSlots()) == nil
+}
+
+// weakensRackSpread reports whether the loss of some rack would cost a stripe more chunks on slots than that of any rack
+// does now. It covers the volume's widest rows, in the present and the target profile.
+func weakensRackSpread(view *volumeView, slots []placement.Node) bool {
+	dataSlots, before, after := view.Code.DataSlots, view.listSlots(), slices.Clone(slots)
+	clear(before[view.Usage.GetMaxUsedSlots():dataSlots])
+	clear(after[view.Usage.GetMaxUsedSlots():dataSlots])
+	isWeaker := func(profile erasure.Profile) bool {
+		return placement.GetMaxRackChunkCount(dataSlots, profile, after) >
+			placement.GetMaxRackChunkCount(dataSlots, profile, before)
+	}
+	return isWeaker(view.Profile) || isWeaker(view.Map.GetTargetProfile(&view.Volume))
 }
 
 // beginRebalanceMove suspends a paused conversion, as a drain does. It waits for any other work on the volume.
@@ -186,7 +200,7 @@ func (rebalancer *Rebalancer) selectTarget(
 		moved := slices.Clone(slots)
 		moved[slot] = node.GetPlacementNode()
 		if checkMovedSlots(view, moved, view.Profile, view.Map.GetTargetProfile(&view.Volume),
-			view.getWidestProfile()) == nil && !losesMergeHostTolerance(view, moved) {
+			view.getWidestProfile()) == nil && !losesMergeHostTolerance(view, moved) && !weakensRackSpread(view, moved) {
 			return id
 		}
 	}

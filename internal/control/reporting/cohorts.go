@@ -1,15 +1,20 @@
 package reporting
 
 import (
+	"cmp"
 	"context"
 	"maps"
+	"slices"
 
+	"restripe/internal/base/release"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/mapclient"
 	"restripe/internal/control/fanout"
+	"restripe/internal/control/planner"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata/volumemeta"
+	"restripe/internal/placement"
 	"restripe/internal/tablet"
 )
 
@@ -23,6 +28,19 @@ type CohortUsage struct {
 	UnrepairedNodes map[topology.NodeID]bool
 	// RepairVolumeCount is the number of volumes with data that await a repair or an audit.
 	RepairVolumeCount int
+	// StripeBytes holds the logical bytes of the stripes that have, or in a conversion would have, several chunks in a
+	// rack. It needs release.Level5.
+	StripeBytes map[RackShare]int64 `cbor:",omitempty"`
+}
+
+// RackShare selects the stripes of Profile that have ChunkCount chunks in Rack, on the present slots of the volumes
+// whose primary cohort is Cohort.
+type RackShare struct {
+	_          struct{} `cbor:",toarray"`
+	Cohort     string
+	Profile    erasure.Profile
+	Rack       string
+	ChunkCount int
 }
 
 // CohortBytes is the data of one cohort. A volume's logical bytes are divided in proportion to its slots.
@@ -46,7 +64,10 @@ func (share CohortBytes) ListProfiles(code erasure.Code) (profiles []erasure.Pro
 
 // NewCohortUsage returns the usage of no volume.
 func NewCohortUsage() CohortUsage {
-	return CohortUsage{Cohorts: map[string]CohortBytes{}, UnrepairedNodes: map[topology.NodeID]bool{}}
+	return CohortUsage{
+		Cohorts: map[string]CohortBytes{}, UnrepairedNodes: map[topology.NodeID]bool{},
+		StripeBytes: map[RackShare]int64{},
+	}
 }
 
 func (usage CohortUsage) addBytes(cohort string, added CohortBytes) {
@@ -73,8 +94,11 @@ func (usage CohortUsage) AddVolume(clusterMap *cluster.Map, state *volumemeta.Vo
 			usage.UnrepairedNodes[id] = true
 		}
 	}
-	// Dividing what remains leaves no rounding error in the sums.
 	logicalBytes := state.Usage.LogicalBytes - state.Usage.OldCopyBytes
+	if clusterMap.FormatVersion >= release.Level5 {
+		usage.addStripes(clusterMap, state, logicalBytes)
+	}
+	// Dividing what remains leaves no rounding error in the sums.
 	storedBytes, remainingCount := state.Usage.GetStoredBytes(state.Code.ListRoles(state.Profile)...), int64(len(nodes))
 	for cohort, slotCount := range slotCounts {
 		share := CohortBytes{
@@ -91,6 +115,48 @@ func (usage CohortUsage) AddVolume(clusterMap *cluster.Map, state *volumemeta.Vo
 	}
 }
 
+// ListAdvisedProfiles returns the profiles that the advice weighs for data in the profile current.
+func ListAdvisedProfiles(clusterMap *cluster.Map, current erasure.Profile) []erasure.Profile {
+	type key struct{}
+	settings := clusterMap.Settings
+	profiles := cluster.DeriveFromVersion(clusterMap, key{}, func() []erasure.Profile {
+		code := settings.Code
+		profiles := code.ListProfiles()
+		// An operator learns what a fourth parity would gain before raising the slot count.
+		code.ParitySlots = erasure.MaxParitySlots
+		if widest := code.ListProfiles()[0]; !slices.Contains(profiles, widest) {
+			profiles = append(profiles, widest)
+		}
+		return profiles
+	})
+	minParityCount := cmp.Or(settings.Advice.MinParityCount, settings.DefaultProfile.ParityCount)
+	return slices.DeleteFunc(slices.Clone(profiles), func(profile erasure.Profile) bool {
+		return profile.ParityCount < minParityCount && profile != current
+	})
+}
+
+// addStripes adds a volume to StripeBytes. A conversion moves a slot only out of a rack that has more chunks of a stripe
+// than that has parities.
+func (usage CohortUsage) addStripes(clusterMap *cluster.Map, state *volumemeta.VolumeState, logicalBytes int64) {
+	code, slots := state.Code, clusterMap.ListSlots(&state.Volume)
+	usedSlots := max(1, state.Usage.GetMaxUsedSlots())
+	clear(slots[usedSlots:code.DataSlots])
+	widest := erasure.Profile{DataCount: code.DataSlots, ParityCount: state.Profile.ParityCount}
+	if placement.GetMaxRackChunkCount(code.DataSlots, widest, slots) <= 1 {
+		return
+	}
+	cohort, _ := planner.GetPrimaryCohort(clusterMap, &state.Volume)
+	for _, profile := range ListAdvisedProfiles(clusterMap, state.Profile) {
+		stripeCount := int64(code.DataSlots / profile.DataCount)
+		for rack, chunkCount := range placement.CountRackChunks(code.DataSlots, profile, slots) {
+			if chunkCount = min(chunkCount, profile.ParityCount); chunkCount > 1 {
+				share := RackShare{Cohort: cohort, Profile: profile, Rack: rack, ChunkCount: chunkCount}
+				usage.StripeBytes[share] += (logicalBytes + stripeCount - 1) / stripeCount
+			}
+		}
+	}
+}
+
 // CollectCohortUsage adds up the usage of all object tablets.
 func CollectCohortUsage(ctx context.Context, client *mapclient.Client, clusterMap *cluster.Map) (CohortUsage, error) {
 	total := NewCohortUsage()
@@ -100,6 +166,9 @@ func CollectCohortUsage(ctx context.Context, client *mapclient.Client, clusterMa
 	err := fanout.CallTablets(ctx, client, clusterMap, GetCohortUsage, clusterMap.Version, func(usage CohortUsage) {
 		for cohort, share := range usage.Cohorts {
 			total.addBytes(cohort, share)
+		}
+		for share, byteCount := range usage.StripeBytes {
+			total.StripeBytes[share] += byteCount
 		}
 		maps.Copy(total.UnrepairedNodes, usage.UnrepairedNodes)
 		total.RepairVolumeCount += usage.RepairVolumeCount

@@ -227,24 +227,16 @@ func (a advisor) describeObstacle(cohort Cohort) string {
 }
 
 func (a advisor) listCandidates(current erasure.Profile) (candidates []durability.Candidate) {
-	minParityCount := cmp.Or(a.Settings.Advice.MinParityCount, a.Settings.DefaultProfile.ParityCount)
 	code := a.Settings.Code
-	profiles := code.ListProfiles()
-	// An operator learns what a fourth parity would gain before raising the slot count.
 	code.ParitySlots = erasure.MaxParitySlots
-	if widest := code.ListProfiles()[0]; !slices.Contains(profiles, widest) {
-		profiles = append(profiles, widest)
-	}
-	for _, profile := range profiles {
-		if profile.ParityCount >= minParityCount || profile == current {
-			repairTime := max(a.estimateRepair(profile), a.Settings.Advice.MinRepairTime)
-			candidates = append(candidates, durability.Candidate{
-				Model:          durability.Model{DataSlots: code.DataSlots, Profile: profile, RepairTime: repairTime},
-				RackLoss:       a.newRackLoss(profile),
-				ConversionCost: code.GetConversionCost(current, profile, code.DataSlots),
-				Exclusion:      a.describeExclusion(current, profile),
-			})
-		}
+	for _, profile := range reporting.ListAdvisedProfiles(a.Map, current) {
+		repairTime := max(a.estimateRepair(profile), a.Settings.Advice.MinRepairTime)
+		candidates = append(candidates, durability.Candidate{
+			Model:          durability.Model{DataSlots: code.DataSlots, Profile: profile, RepairTime: repairTime},
+			RackLoss:       a.newRackLoss(profile),
+			ConversionCost: code.GetConversionCost(current, profile, code.DataSlots),
+			Exclusion:      a.describeExclusion(current, profile),
+		})
 	}
 	return candidates
 }
@@ -282,7 +274,33 @@ func (a advisor) newRackLoss(profile erasure.Profile) *durability.RackLoss {
 		DataSlots: a.Settings.Code.DataSlots, Profile: profile, NodeCount: len(nodes), LostNodeCount: lostCount,
 		VolumeCount: max(1, logicalBytes/float64(a.Settings.VolumeSize)),
 		Delay:       a.Settings.RepairDelay, FullRepairTime: max(fullRepairTime, a.Settings.Advice.MinRepairTime),
+		StoredFractions: a.getWorstRackFractions(profile),
 	}
+}
+
+// getWorstRackFractions returns durability.RackLoss.StoredFractions for the rack whose loss leaves the most bytes with
+// the fewest parities.
+func (a advisor) getWorstRackFractions(profile erasure.Profile) map[int]float64 {
+	var shares []reporting.RackShare
+	for share := range a.usage.StripeBytes {
+		if share.Cohort == a.name && share.Profile == profile {
+			shares = append(shares, share)
+		}
+	}
+	if len(shares) == 0 {
+		return nil
+	}
+	worst := slices.MaxFunc(shares, func(left, right reporting.RackShare) int {
+		return cmp.Or(cmp.Compare(left.ChunkCount, right.ChunkCount),
+			cmp.Compare(a.usage.StripeBytes[left], a.usage.StripeBytes[right]), cmp.Compare(left.Rack, right.Rack))
+	})
+	fractions, logicalBytes := map[int]float64{}, max(1, a.usage.Cohorts[a.name].LogicalBytes)
+	for _, share := range shares {
+		if share.Rack == worst.Rack {
+			fractions[share.ChunkCount] = float64(a.usage.StripeBytes[share]) / float64(logicalBytes)
+		}
+	}
+	return fractions
 }
 
 // describeExclusion returns "" if the cohort has the nodes, racks and space to go from current to profile.

@@ -2,11 +2,13 @@ package advice
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/base/release"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
@@ -18,6 +20,7 @@ import (
 	"restripe/internal/control/reporting"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 )
 
 // newModelHistory returns 90 days of 36,500 disks that end ageDays before observationStart.
@@ -182,4 +185,30 @@ func TestAdviceCountsTheLossOfARack(t *testing.T) {
 			require.Equal(t, test.paritySlots == 3, strings.Contains(fourParities.Exclusion, "--parity-slots 4"))
 		})
 	}
+}
+
+// 8 racks of 2 nodes allow 2 chunks of a 6+3 stripe in a rack. The first has a third node, and 3 chunks of a volume.
+func TestAdviceCountsTheChunksThatRacksHold(t *testing.T) {
+	getOutcome := func(slotNodes ...topology.NodeID) durability.RackLossOutcome {
+		narrow := erasure.Profile{DataCount: 6, ParityCount: 3}
+		a := newTestAdvisor(narrow, func(node *cluster.Node) { node.Rack = "1" })
+		a.FormatVersion, a.usage = release.Level5, reporting.NewCohortUsage()
+		state := volumemeta.VolumeState{
+			Usage: volumemeta.Usage{LogicalBytes: 1 << 40, BlocksByUsedSlots: map[int]int64{12: 1 << 20}},
+		}
+		state.Code, state.Profile = a.Settings.Code, narrow
+		for _, role := range state.Code.ListRoles(narrow) {
+			state.Shards = append(state.Shards, volumemeta.Shard{Role: role, Node: slotNodes[state.Code.GetSlot(role)]})
+		}
+		a.usage.AddVolume(a.Map, &state)
+		options := a.describeCohort(observationStart).Advice.Options
+		return options[slices.IndexFunc(options, func(option durability.Option) bool {
+			return option.Profile == narrow
+		})].RackLoss
+	}
+	spread := getOutcome(1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15)
+	concentrated := getOutcome(1, 2, 10, 4, 5, 6, 7, 8, 9, 3, 11, 12, 13, 14, 15)
+	require.Equal(t, 1, spread.SpareParityCount)
+	require.Equal(t, 0, concentrated.SpareParityCount)
+	require.Greater(t, concentrated.LossProbability, 10*spread.LossProbability)
 }
