@@ -33,9 +33,9 @@ func setNodeAction(
 ) *cobra.Command {
 	var selector cluster.NodeSelector
 	command.Use += " [NAME...]"
-	command.Flags().StringSliceVar(&selector.Hosts, "host", nil, "select the nodes of this `host`")
-	command.Flags().StringSliceVar(&selector.Racks, "rack", nil, "select the nodes of this `rack`")
-	command.Flags().StringSliceVar(&selector.Cohorts, "cohort", nil, "select the nodes of this `cohort`")
+	command.Flags().StringSliceVar(&selector.Hosts, "host", nil, "select only the nodes of this `host`")
+	command.Flags().StringSliceVar(&selector.Racks, "rack", nil, "select only the nodes of this `rack`")
+	command.Flags().StringSliceVar(&selector.Cohorts, "cohort", nil, "select only the nodes of this `cohort`")
 	setAdminAction(command, requestTimeout, func(ctx context.Context, client *admin.Client) error {
 		return action(ctx, client, selector)
 	})

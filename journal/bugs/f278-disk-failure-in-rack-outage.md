@@ -15,3 +15,8 @@
 **Open.** The exposure remains if the rack returns before that relocation, or if no move of a single slot ends it. The repair cannot avoid it: a failed node that has not been replaced cannot be told from those of the lost rack, so its shard counts as one that returns. A swap of two slots needs no free node, but has the same obstacle, and was not built. `TestDiskReplacementAfterRackOutageKeepsRackTolerance` is expected to fail.
 
 **Closed.** That test now passes, because a copy yields its node. The rest is a [limit](../fit-and-release.md#limits).
+
+**Reviewed with [F738](f737-writes-to-unprotected-volumes.md).** The loss needs the failed disk and a whole rack at the same time, so it is also fatal without the repair, and no refusal avoids it.
+Only a split of every affected volume would, which [was rejected](../fit-and-release.md) because each outage of one of 5 racks would split all data. The status was incomplete, and now covers each stage.
+While lost nodes leave too few racks or hosts, it warns and names the remedies; for hosts it had said nothing. Once they have returned or been replaced, the volume is in the repair backlog until it survives, even if its relocation lacks space.
+`TestStatusWarnsOfTopologyThatExposesData` and `TestRepairBacklogHasVolumeThatViolatesTheFailureDomain` show both.

@@ -64,9 +64,17 @@ func (status *Status) addLabelWarnings(clusterMap *cluster.Map) {
 	for _, node := range clusterMap.ListNodes(func(node cluster.Node) bool {
 		return node.State != cluster.NodeReplaced && node.UnconfirmedLabels != nil
 	}) {
-		status.Warnings = append(status.Warnings, fmt.Sprintf("node %s is configured with %s, and keeps %s: correct "+
-			"its file, or run `restripe node confirm %s`",
-			node.Name, node.UnconfirmedLabels, node.GetLabels(), node.Name))
+		warning := fmt.Sprintf("node %s is configured with %s, and keeps %s: correct its file, or run "+
+			"`restripe node confirm %s`", node.Name, node.UnconfirmedLabels, node.GetLabels(), node.Name)
+		if rack := node.UnconfirmedLabels.Rack; !cluster.IsSameRack(rack, node.Rack) {
+			warning += fmt.Sprintf("; if it is in rack %s, data may not survive the loss of that rack until then", rack)
+		}
+		status.Warnings = append(status.Warnings, warning)
+	}
+	for host, nodes := range clusterMap.GroupHostsInSeveralRacks() {
+		status.Warnings = append(status.Warnings, fmt.Sprintf("host %s has nodes in several racks (%s), so data may "+
+			"not survive its loss: correct `rack` or `host` in their files, restart them, and run "+
+			"`restripe node confirm --host %[1]s`", host, cluster.DescribeRacks(nodes)))
 	}
 }
 

@@ -75,17 +75,22 @@ func (status *Status) addDownRacks() {
 		english.Plural(failedCount, "node", "")))
 }
 
-// addFailureDomain counts data that awaits the conversion to a fitted profile as a problem.
+// addFailureDomain counts data that awaits the conversion to a fitted profile as a problem. The repair backlog has
+// each volume that violates the failure domain, except those of which this function warns.
 func (status *Status) addFailureDomain(clusterMap *cluster.Map) {
 	status.FailureDomain = clusterMap.FailureDomain.String()
 	status.Warnings = append(status.Warnings, listFailureDomainWarnings(clusterMap)...)
-	if len(clusterMap.ListFittedProfiles()) == 0 {
-		return
-	}
+	hasFittedPolicy := len(clusterMap.ListFittedProfiles()) > 0
 	for _, name := range slices.Sorted(maps.Keys(status.LogicalBytesByProfile)) {
 		profile, err := erasure.ParseProfile(name)
 		byteCount := status.LogicalBytesByProfile[name]
-		if err == nil && byteCount > 0 && clusterMap.FitProfile(profile) != profile {
+		switch {
+		case err != nil || byteCount == 0:
+		case clusterMap.NeedsLostNodes(profile):
+			status.Warnings = append(status.Warnings, fmt.Sprintf("without the lost nodes there are too few %ss for %s, "+
+				"so repaired data does not survive the loss of a further %[1]s: replace them, or convert to a narrower "+
+				"profile", clusterMap.FailureDomain, profile))
+		case hasFittedPolicy && clusterMap.FitProfile(profile) != profile:
 			status.addProblem("%d bytes at %s await the conversion to %s, which survives the loss of a %s",
 				byteCount, profile, clusterMap.FitProfile(profile), clusterMap.FailureDomain)
 		}

@@ -2,6 +2,8 @@ package statusadmin
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -12,6 +14,7 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
+	"restripe/internal/control/controltest"
 	"restripe/internal/control/coordinator/clusterstate"
 	"restripe/internal/control/replicaset"
 	"restripe/internal/metadata"
@@ -109,24 +112,61 @@ func TestLastKnownUnreadableDataIsNoCurrentOutage(t *testing.T) {
 	require.False(t, status.IsFaultToleranceKnown)
 }
 
+// listVoterWarnings returns the warnings about a tablet that has a voter for each letter of racks.
+func listVoterWarnings(racks string) []string {
+	delta := cluster.Delta{Config: &cluster.Config{Settings: metadata.NewDefaultSettings()}}
+	for index, rack := range racks {
+		info := cluster.NodeInfo{
+			ID: topology.NodeID(index + 1), Rack: string(rack), Roles: []config.Role{config.RoleMetadata},
+		}
+		delta.Nodes = append(delta.Nodes, cluster.Node{NodeInfo: info, State: cluster.NodeUp})
+	}
+	clusterMap, membership := new(cluster.Map).ApplyDelta(delta), replicaset.Membership{Tablet: 1}
+	for _, node := range clusterMap.Nodes {
+		membership.Members = append(membership.Members,
+			tablet.Member{Peer: node.GetPeer(), IsVoter: true, IsCurrent: true})
+	}
+	return newStatus(clusterMap,
+		clusterstate.Report{Memberships: []replicaset.Membership{membership}}).Warnings
+}
+
 func TestStatusWarnsOfTabletThatOneRackCanStop(t *testing.T) {
 	for racks, isExpected := range map[string]bool{"aaabbbcc": false, "aaaabcde": true, "aaaaabcd": true} {
-		delta := cluster.Delta{Config: &cluster.Config{Settings: metadata.NewDefaultSettings()}}
-		for index, rack := range racks {
-			info := cluster.NodeInfo{
-				ID: topology.NodeID(index + 1), Rack: string(rack), Roles: []config.Role{config.RoleMetadata},
-			}
-			delta.Nodes = append(delta.Nodes, cluster.Node{NodeInfo: info, State: cluster.NodeUp})
-		}
-		clusterMap, membership := new(cluster.Map).ApplyDelta(delta), replicaset.Membership{Tablet: 1}
-		for _, node := range clusterMap.Nodes {
-			membership.Members = append(membership.Members,
-				tablet.Member{Peer: node.GetPeer(), IsVoter: true, IsCurrent: true})
-		}
-		warnings := newStatus(clusterMap,
-			clusterstate.Report{Memberships: []replicaset.Membership{membership}}).Warnings
+		warnings := listVoterWarnings(racks)
 		require.Equal(t, isExpected,
 			strings.Contains(describe.JoinReasons(warnings),
 				"the metadata of 1 tablet would not survive the loss of a rack"), racks)
+	}
+}
+
+func TestStatusWarnsOfTabletThatOneRackOfOldDisksCanRollBack(t *testing.T) {
+	for racks, isExpected := range map[string]bool{"abc": false, "aaabbbcccddd": false, "aaaabbbbcccc": true} {
+		warnings := strings.Join(listVoterWarnings(racks), "; ")
+		require.Equal(t, isExpected, strings.Contains(warnings, "if one rack returns with old disks"), racks)
+	}
+}
+
+func TestStatusWarnsOfTopologyThatExposesData(t *testing.T) {
+	getWarnings := func(change func(*cluster.Node)) string {
+		clusterMap := controltest.NewRackMap(12, 4, 3, 3, 3, 3)
+		clusterMap = clusterMap.PreviewNodes(slices.Collect(maps.Keys(clusterMap.Nodes)), func(node *cluster.Node) {
+			if node.Host = "host-" + node.Rack; node.ID == 16 {
+				change(node)
+			}
+		})
+		var report clusterstate.Report
+		report.Totals.LogicalBytesByProfile = map[string]int64{"12+3": 1}
+		return strings.Join(newStatus(clusterMap, report).Warnings, "; ")
+	}
+	unchanged := getWarnings(func(*cluster.Node) {})
+	for expected, change := range map[string]func(*cluster.Node){
+		"host host-r4 has nodes in several racks (1 in r0, 2 in r4)": func(node *cluster.Node) { node.Rack = "r0" },
+		"if it is in rack r0, data may not survive": func(node *cluster.Node) {
+			node.UnconfirmedLabels = &cluster.NodeLabels{Rack: "r0"}
+		},
+		"without the lost nodes there are too few racks for 12+3": controltest.NodeOutages["lost"],
+	} {
+		require.NotContains(t, unchanged, expected)
+		require.Contains(t, getWarnings(change), expected)
 	}
 }

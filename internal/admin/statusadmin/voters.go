@@ -103,8 +103,10 @@ func (status *Status) addVoterWarning(clusterMap *cluster.Map) {
 	}
 }
 
-// addVoterRackWarning reports the tablets that the loss of one rack would leave without a quorum.
+// addVoterRackWarning reports the tablets that the loss of one rack would leave without a quorum, and those that
+// can lose writes if one rack returns with old disks.
 func (status *Status) addVoterRackWarning(clusterMap *cluster.Map, memberships []replicaset.Membership) {
+	exposedCount := 0
 	for _, membership := range memberships {
 		var voters []topology.Peer
 		for _, member := range membership.Members {
@@ -114,7 +116,14 @@ func (status *Status) addVoterRackWarning(clusterMap *cluster.Map, memberships [
 		}
 		if !clusterMap.SurvivesRackLoss(voters) {
 			status.NotRackTolerantTabletCount++
+		} else if clusterMap.CountLargestRack(voters) > replica.GetToleratedStaleCount(len(voters)) {
+			exposedCount++
 		}
+	}
+	if exposedCount > 0 {
+		status.Warnings = append(status.Warnings, fmt.Sprintf("the metadata of %s can lose writes if one rack returns "+
+			"with old disks: run %d metadata servers, with at most %d in a rack", english.Plural(exposedCount, "tablet", ""),
+			clusterMap.GetFullVoterCount(), clusterMap.GetVoterRackLimit()))
 	}
 	if status.NotRackTolerantTabletCount > 0 {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("the metadata of %s would not survive the loss of a "+

@@ -270,7 +270,7 @@ func listChangedNodes(previous, current *cluster.Map) map[topology.NodeID]bool {
 		old := previous.Nodes[id]
 		if old.State != node.State || old.Epoch != node.Epoch || old.Rack != node.Rack || old.Cohort != node.Cohort ||
 			old.Intent != node.Intent ||
-			old.GetHost() != node.GetHost() {
+			old.GetPlacementNode().Host != node.GetPlacementNode().Host {
 			changed[id] = true
 		}
 	}

@@ -98,6 +98,7 @@ func ApplyEdit(base *cluster.Map, transaction *tablet.Transaction, edit func(Edi
 	editor := Editor{base, transaction, &changeSet{config: base.Config, nodes: map[topology.NodeID]cluster.Node{}}}
 	err := edit(editor)
 	if err == nil {
+		recordFormerHosts(editor)
 		updateProtection(editor)
 	}
 	return err

@@ -52,8 +52,8 @@ func admitNode(
 		return errkind.Conflict.Errorf("this is the replaced disk of node %s, and another node has the name %q",
 			node.Name, holder.Name)
 	}
-	if isKnown {
-		return nil
+	if err := checkJoinedHost(holders, node, reply); err != nil || isKnown {
+		return err
 	}
 	// Only a restore forgets a node of this cluster. Any other is from an init whose volume IDs this one reuses.
 	mayFollowBackup := editor.Restore.Epoch > 0 && reply.InitializationID == editor.InitializationID

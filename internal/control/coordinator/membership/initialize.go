@@ -52,8 +52,13 @@ func initializeCluster(
 				FormatVersion: selectInitialLevel(request.Nodes), Settings: request.Settings,
 				InitializationID: cluster.NewInitializationID(),
 			})
-			for _, info := range request.Nodes {
-				editor.PutNode(cluster.Node{NodeInfo: info, State: cluster.NodeUp, Epoch: 1})
+			seeds := make([]cluster.Node, len(request.Nodes))
+			for index, info := range request.Nodes {
+				seeds[index] = cluster.Node{NodeInfo: info, State: cluster.NodeUp, Epoch: 1}
+				editor.PutNode(seeds[index])
+			}
+			if err := checkSeedRacks(seeds); err != nil {
+				return err
 			}
 			return request.Settings.Validate()
 		})

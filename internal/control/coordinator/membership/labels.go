@@ -26,6 +26,15 @@ func confirmLabels(editor mapstore.Editor, request map[topology.NodeID]cluster.N
 		node.Rack, node.Cohort, node.UnconfirmedLabels = labels.Rack, labels.Cohort, nil
 		editor.PutNode(node)
 	}
+	confirmed := editor.PreviewMap()
+	for id, labels := range request {
+		if cluster.IsSameRack(editor.Nodes[id].Rack, labels.Rack) {
+			continue
+		}
+		if err := checkConfirmedRack(confirmed, confirmed.Nodes[id]); err != nil {
+			return err
+		}
+	}
 	next.ProtectionChangeCount++
 	editor.PutConfig(next)
 	return nil

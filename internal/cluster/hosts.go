@@ -1,0 +1,141 @@
+package cluster
+
+import (
+	"cmp"
+	"iter"
+	"maps"
+	"net/netip"
+	"slices"
+
+	"restripe/internal/base/clock"
+	"restripe/internal/base/topology"
+	"restripe/internal/config"
+	"restripe/internal/placement"
+)
+
+// GetPlacementNode describes the node to package placement. The names of a host that is being renamed count as one.
+func (node Node) GetPlacementNode() placement.Node {
+	placed := node.NodeInfo.GetPlacementNode()
+	placed.Host = cmp.Or(node.unifiedHost, placed.Host)
+	return placed
+}
+
+// DeriveFormerHost returns the FormerHost of a node that has the record previous, and now reports host. It is empty if
+// the node has moved to a host that the cluster knows as another one.
+func (current *Map) DeriveFormerHost(previous Node, host string) string {
+	if host == previous.GetHost() {
+		return previous.FormerHost
+	}
+	formerHost := previous.GetHost()
+	hasTwoNames := previous.unifiedHost != "" && previous.FormerHost != "" && previous.FormerHost != host
+	for _, node := range current.Nodes {
+		switch {
+		case node.State == NodeReplaced:
+		case node.GetHost() == host && node.GetPlacementNode().Host != previous.GetPlacementNode().Host:
+			return ""
+		case hasTwoNames && node.GetHost() == previous.FormerHost:
+			// The host gets a third name while some of its nodes still have the first.
+			formerHost = previous.FormerHost
+		}
+	}
+	return formerHost
+}
+
+// updateUnifiedHosts sets unifiedHost in nodes, which are those of previous after delta.
+func updateUnifiedHosts(previous *Map, nodes map[topology.NodeID]Node, delta Delta) {
+	hasChanged := func(node Node) bool {
+		recorded := previous.Nodes[node.ID]
+		return recorded.GetHost() != node.GetHost() || recorded.FormerHost != node.FormerHost ||
+			recorded.Machine != node.Machine || (recorded.State == NodeReplaced) != (node.State == NodeReplaced)
+	}
+	setUnifiedHost := func(id topology.NodeID, host string) {
+		if node := nodes[id]; node.unifiedHost != host {
+			node.unifiedHost = host
+			nodes[id] = node
+		}
+	}
+	if !delta.HasAllNodes && !slices.ContainsFunc(delta.Nodes, hasChanged) {
+		for _, node := range delta.Nodes {
+			setUnifiedHost(node.ID, previous.Nodes[node.ID].unifiedHost)
+		}
+		return
+	}
+	unifiedHosts := unifyHostNames(nodes)
+	for id, node := range nodes {
+		setUnifiedHost(id, unifiedHosts[node.GetHost()])
+	}
+}
+
+// unifyHostNames maps all names of each host that has several to the least of them. A node's host and its FormerHost
+// are one host while another node on the same machine still has the former name.
+func unifyHostNames(nodes map[topology.NodeID]Node) map[string]string {
+	type machineHost struct {
+		machine clock.MachineID
+		host    string
+	}
+	newHosts := map[machineHost][]string{}
+	for _, node := range nodes {
+		if node.FormerHost != "" && node.Machine != 0 && node.State != NodeReplaced {
+			key := machineHost{node.Machine, node.FormerHost}
+			newHosts[key] = append(newHosts[key], node.GetHost())
+		}
+	}
+	unified := map[string]string{}
+	for _, node := range nodes {
+		if node.State == NodeReplaced {
+			continue
+		}
+		for _, newHost := range newHosts[machineHost{node.Machine, node.GetHost()}] {
+			first, second := cmp.Or(unified[newHost], newHost), cmp.Or(unified[node.GetHost()], node.GetHost())
+			unified[first], unified[second] = min(first, second), min(first, second)
+			for name, least := range unified {
+				unified[name] = unified[least]
+			}
+		}
+	}
+	return unified
+}
+
+// isCountedInRack reports whether the node's rack decides where shards or voters are placed.
+func (node Node) isCountedInRack() bool {
+	return !node.State.NeedsRebuild() && (node.HasRole(config.RoleStorage) || node.HasRole(config.RoleMetadata))
+}
+
+// ListHostPeers returns those of nodes with which the node of info must share its rack, because they share its host.
+// The racks of a test cluster need no hosts, so the result is empty if all nodes have one host, or if only a loopback
+// address makes it one.
+func ListHostPeers(nodes iter.Seq[Node], info NodeInfo) (peers []Node) {
+	host, hasOtherHost := info.GetHost(), false
+	address, _ := netip.ParseAddr(host)
+	isLoopback := address.IsLoopback() || host == "localhost"
+	if isLoopback && info.Host == "" && !info.SharesLink || !(Node{NodeInfo: info}).isCountedInRack() {
+		return nil
+	}
+	for node := range nodes {
+		if node.GetHost() != host {
+			hasOtherHost = true
+		} else if node.ID != info.ID && node.Name != info.Name && node.isCountedInRack() {
+			peers = append(peers, node)
+		}
+	}
+	if !hasOtherHost {
+		return nil
+	}
+	slices.SortFunc(peers, func(a, b Node) int { return cmp.Compare(a.Name, b.Name) })
+	return peers
+}
+
+// GroupHostsInSeveralRacks returns the nodes of each host whose nodes are recorded in more than one rack. It is empty
+// if all nodes have one host.
+func (current *Map) GroupHostsInSeveralRacks() map[string][]Node {
+	hostNodes := map[string][]Node{}
+	for _, node := range current.ListNodes(Node.isCountedInRack) {
+		host := node.GetPlacementNode().Host
+		hostNodes[host] = append(hostNodes[host], node)
+	}
+	isSingleHost := len(hostNodes) == 1
+	maps.DeleteFunc(hostNodes, func(_ string, nodes []Node) bool {
+		return isSingleHost || !slices.ContainsFunc(nodes, func(node Node) bool { return node.Rack != nodes[0].Rack })
+	})
+	return hostNodes
+}
