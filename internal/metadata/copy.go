@@ -38,7 +38,7 @@ func replaceAttributes(transaction *tablet.Transaction, request ReplaceAttribute
 		return Object{}, err
 	}
 	object.Checksum = cmp.Or(request.Checksum, object.Checksum)
-	object.ModifiedAt = getModificationTime(versions.listed, transaction.GetTime())
+	object.ModifiedAt, object.IsImported = getModificationTime(versions.listed, transaction.GetTime()), false
 	versions.putVersion(object)
 	object.Expiry, err = versions.getExpiry(object)
 	return object, cmp.Or(err, versions.storeChanges(transaction))

@@ -367,6 +367,8 @@ func TestImportedVersionsKeepTheirIdentityAndOrder(t *testing.T) {
 			ModifiedAt: startTime.AddDate(0, 0, index),
 			ETag:       "etag-" + string(id),
 			Previous:   previous,
+
+			RecordsImport: true,
 		}
 		require.NoError(t, f.importVersion(origin, id == markerID))
 		require.ErrorIs(t, f.importVersion(origin, id == markerID), ErrPreconditionFailed, "a repetition")
@@ -397,6 +399,23 @@ func TestImportedVersionsKeepTheirIdentityAndOrder(t *testing.T) {
 		[]time.Time{version.ModifiedAt.UTC(), version.NoncurrentAt.UTC()})
 	require.Zero(t, version.Attributes.Retention)
 	require.Equal(t, f.sumRecords(), f.readBucketUsage())
+}
+
+func TestImportReplacesOnlyAVersionThatIsRecordedAsImported(t *testing.T) {
+	for name, test := range map[string]struct {
+		recordsImport bool
+		expectedErr   error
+	}{"level 4": {false, ErrPreconditionFailed}, "level 5": {true, nil}} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			first := Origin{VersionID: NullVersion, ModifiedAt: time.Unix(1, 0), ETag: "first", RecordsImport: test.recordsImport}
+			require.NoError(t, f.importVersion(first, false))
+			require.ErrorIs(t, f.importVersion(Origin{
+				VersionID: NullVersion, ModifiedAt: time.Unix(2, 0), ETag: "second", Previous: VersionStamp{NullVersion, 1},
+				RecordsImport: true,
+			}, false), test.expectedErr)
+		})
+	}
 }
 
 func TestCommitUsesProposedVersionID(t *testing.T) {

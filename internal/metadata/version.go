@@ -155,6 +155,8 @@ type Origin struct {
 	ETag string
 	// Previous must be the key's latest version, so that an import neither repeats a version nor hides a newer write.
 	Previous VersionStamp
+	// RecordsImport is true once release.Level5 is active.
+	RecordsImport bool `cbor:",omitempty"`
 }
 
 // VersionStamp identifies a version, even the null version. The zero value stands for a key without versions.
@@ -188,10 +190,18 @@ func (versions *keyVersions) importVersion(version *Object, now time.Time, origi
 		)
 	case existing != nil && origin.VersionID != NullVersion:
 		return ErrPreconditionFailed.Errorf("key %q already has version %s", key, origin.VersionID)
+	case existing != nil && !existing.IsImported:
+		return ErrPreconditionFailed.Errorf(
+			"key %q has a null version that is not recorded as imported: delete that version if the import may replace it",
+			key,
+		)
 	case existing != nil:
 		if err := versions.removeVersion(*existing, now, false); err != nil {
 			return err
 		}
+	}
+	if origin.RecordsImport {
+		version.IsImported, version.HasForeignETag = true, version.ETag != origin.ETag
 	}
 	version.ModifiedAt, version.ETag = origin.ModifiedAt.UTC(), origin.ETag
 	if origin.VersionID != NullVersion {

@@ -22,6 +22,10 @@ func TestCopyReusesOnlyAnETagThatIsTheDigestOfItsBytes(t *testing.T) {
 		"multipart":    {func(download *Download) { download.Object.PartCount = 1 }, false},
 		"opaque ETag":  {func(download *Download) { download.Object.ETag += "-2" }, false},
 		"short ETag":   {func(download *Download) { download.Object.ETag = "abcd" }, false},
+		"foreign ETag": {func(download *Download) { download.Object.HasForeignETag = true }, false},
+		"KMS key": {func(download *Download) {
+			download.Object.Encryption = &datakey.Envelope{Mode: datakey.ModeKMS}
+		}, false},
 		"customer key": {func(download *Download) {
 			download.Object.Encryption = &datakey.Envelope{Mode: datakey.ModeCustomer}
 		}, false},

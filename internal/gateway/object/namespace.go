@@ -93,6 +93,9 @@ type DeleteResult struct {
 func (store *Store) DeleteObjects(
 	ctx context.Context, bucketName string, targets []metadata.DeleteTarget,
 ) ([]DeleteResult, error) {
+	for _, target := range targets {
+		store.applyFormatLevel(target.Origin)
+	}
 	// A retry must not delete a key again, because it may have been written in between.
 	isFinished, results := make([]bool, len(targets)), make([]DeleteResult, len(targets))
 	return bucketcache.WithBucket(ctx, store.buckets, bucketName, func(bucket bucketmeta.Bucket) ([]DeleteResult, error) {
