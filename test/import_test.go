@@ -2,6 +2,7 @@ package test
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -11,6 +12,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"os/exec"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -31,6 +33,8 @@ type importFixture struct {
 	cluster        *testCluster
 	source, target customerKey
 	endpoint       string
+	// sourceEndpoint and sourceBucket are empty for endpoint and importSourceBucket.
+	sourceEndpoint, sourceBucket string
 }
 
 // startProxy returns the URL of a proxy to a gateway, which passes each response to change.
@@ -52,11 +56,11 @@ func (fixture importFixture) newCommand(bucket string, flags ...string) *exec.Cm
 		"import",
 		"--json",
 		"--from",
-		fixture.endpoint,
+		cmp.Or(fixture.sourceEndpoint, fixture.endpoint),
 		"--to",
 		fixture.endpoint,
 		"--source-bucket",
-		importSourceBucket,
+		cmp.Or(fixture.sourceBucket, importSourceBucket),
 		"--bucket",
 		bucket,
 	}, flags...)...)
@@ -146,7 +150,7 @@ func (fixture importFixture) fillSource(t *testing.T) {
 		client.SetObjectLockConfig(ctx, importSourceBucket, new(minio.Governance), new(uint(1)), new(minio.Days)))
 }
 
-// checkEncryptedSource covers SSE-KMS too, whose ETags prove nothing, so that its versions are read back.
+// checkEncryptedSource covers SSE-KMS too, whose ETags prove nothing, so that its versions are read twice.
 func (fixture importFixture) checkEncryptedSource(t *testing.T) {
 	content := bytes.Repeat([]byte("plaintext"), 600_000)
 	sizes := map[string]int{}
@@ -169,7 +173,11 @@ func (fixture importFixture) checkEncryptedSource(t *testing.T) {
 		copied, err := io.ReadAll(body)
 		require.NoError(t, errors.Join(err, body.Close()))
 		require.True(t, bytes.Equal(content[:size], copied), key)
-		require.Equal(t, "AES256", describeEncryption(header), key)
+		expected := "AES256"
+		if strings.Contains(key, "kms") {
+			expected = "aws:kms default"
+		}
+		require.Equal(t, expected, describeEncryption(header), key)
 	}
 	require.EqualValues(t, 4,
 		fixture.runImport(t, "encrypted", "--prefix", "encrypted/", "--verify").ComparedVersionCount)
@@ -217,7 +225,7 @@ func TestImport(t *testing.T) {
 		require.Equal(t, minio.Governance, *mode)
 	})
 
-	t.Run("reads back a version whose parts are unknown", func(t *testing.T) {
+	t.Run("reads a version twice whose parts are unknown", func(t *testing.T) {
 		proxy := fixture.startProxy(t, func(response *http.Response) error {
 			if response.Request.URL.Query().Has("partNumber") {
 				response.StatusCode = http.StatusNotImplemented

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -46,9 +47,9 @@ func newImportCommand() *cobra.Command {
 	flags.StringVar(&options.Prefix, "prefix", "", "cover only the keys that begin with this `text`")
 	flags.IntVar(&options.Concurrency, "concurrency", 16, "number of keys in progress")
 	flags.BoolVar(&options.VerifiesOnly, "verify", false,
-		"write nothing, and compare the bytes, headers, tags and locks of all versions")
+		"write nothing, and compare the settings, and the order, bytes, headers, tags and locks of all versions")
 	flags.BoolVar(&options.HasOpaqueETags, "opaque-etags", false,
-		"read each copy back, because the source's ETags are no MD5 digests")
+		"read each version twice, because the source's ETags are no MD5 digests")
 	isJSON := addJSONFlag(flags)
 	_, _, _ = command.MarkFlagRequired("from"), command.MarkFlagRequired("to"), command.MarkFlagRequired("bucket")
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -74,15 +75,24 @@ func runImport(command *cobra.Command, options importer.Options, isJSON bool) er
 			printedAt = time.Now()
 		}
 	}
+	options.OnUnlistedFailure = func(failure importer.Failure) { command.PrintErrln(display.FormatImportFailure(failure)) }
 	report, err := importer.Run(command.Context(), options)
 	if err != nil {
+		for _, failure := range report.Failures {
+			options.OnUnlistedFailure(failure)
+		}
 		return err
 	}
-	err = printReport(command, isJSON, report, display.PrintBucketImport)
-	if err != nil || report.FailedKeyCount == 0 {
+	if err := printReport(command, isJSON, report, display.PrintBucketImport); err != nil {
 		return err
 	}
-	first := report.Failures[0]
-	return fmt.Errorf("%d keys are incomplete or differ, such as %q: %s", report.FailedKeyCount, first.Key,
-		first.Reason)
+	if report.FailedKeyCount > 0 {
+		first := report.Failures[0]
+		return fmt.Errorf("%d keys are incomplete or differ, such as %q: %s", report.FailedKeyCount, first.Key,
+			first.Reason)
+	}
+	if len(report.SettingDifferences) > 0 {
+		return fmt.Errorf("the buckets' settings differ: %s", strings.Join(report.SettingDifferences, "; "))
+	}
+	return nil
 }

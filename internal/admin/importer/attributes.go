@@ -3,139 +3,149 @@ package importer
 import (
 	"cmp"
 	"context"
+	"fmt"
+	"io"
 	"net/http"
 	"net/url"
 	"slices"
+	"strconv"
 	"strings"
-	"time"
 
 	"restripe/internal/gateway/s3/exchange"
+	"restripe/internal/gateway/s3/payload"
 	"restripe/internal/metadata"
 )
 
 const (
-	lockModeHeader     = "X-Amz-Object-Lock-Mode"
-	retainUntilHeader  = "X-Amz-Object-Lock-Retain-Until-Date"
-	legalHoldHeader    = "X-Amz-Object-Lock-Legal-Hold"
 	storageClassHeader = "X-Amz-Storage-Class"
 	encryptionHeader   = "X-Amz-Server-Side-Encryption"
 
-	// minRetention is the rest of a retention below which it could end before the copy begins.
-	minRetention = time.Minute
+	aesAlgorithm, kmsAlgorithm = "AES256", "aws:kms"
 )
 
 var standardHeaders = []string{
 	"Cache-Control", "Content-Disposition", "Content-Encoding", "Content-Language", "Content-Type", "Expires",
 }
 
-func trimETag(etag string) string { return strings.Trim(etag, `"`) }
-
-// newRead returns a read of exactly the listed version, which fails if a null version has been replaced.
-func (configuration bucketConfiguration) newRead(method string, listed version) request {
-	read := configuration.newSubresourceRead(listed, "")
-	read.method, read.header = method, http.Header{}
-	// No other version can change, and some stores compare the condition with the current one.
-	if listed.id == metadata.NullVersion {
-		read.header.Set("If-Match", `"`+listed.etag+`"`)
+// convertAlgorithm returns the cluster's equivalent of a store's encryption algorithm, which is empty without one.
+// SSE-KMS must remain, because it tells clients that an ETag is no MD5 digest.
+func convertAlgorithm(algorithm string) string {
+	switch {
+	case algorithm == "":
+		return ""
+	case strings.HasPrefix(algorithm, kmsAlgorithm):
+		return kmsAlgorithm
 	}
-	return read
-}
-
-func (configuration bucketConfiguration) newSubresourceRead(listed version, subresource string) request {
-	read := request{method: http.MethodGet, key: listed.key, query: url.Values{}}
-	if configuration.versioning != "" {
-		read.query.Set("versionId", string(listed.id))
-	}
-	if subresource != "" {
-		read.query.Set(subresource, "")
-	}
-	return read
+	return aesAlgorithm
 }
 
 // attributes are the properties of a version that an import keeps.
 type attributes struct {
-	// header has them as the headers of a write.
+	// header has the stored headers, the storage class and the tags as the headers of a write.
 	header http.Header
-	// encryption is the value of encryptionHeader.
+	// encryption is a result of convertAlgorithm.
 	encryption string
+	checksum   metadata.Checksum
+	locks      versionLocks
 }
 
 // fetchAttributes asks for tags and locks by themselves, because S3 leaves their headers out for a key that may not
 // read them.
-func (b *bucket) fetchAttributes(
-	ctx context.Context, configuration bucketConfiguration, listed version,
-) (attributes, error) {
-	received, err := b.sendRequest(ctx, configuration.newRead(http.MethodHead, listed), nil)
-	fetched := attributes{header: http.Header{}, encryption: received.Get(encryptionHeader)}
+func (b *bucket) fetchAttributes(ctx context.Context, listed version) (fetched attributes, err error) {
+	head := b.newRead(http.MethodHead, listed)
+	head.header.Set("X-Amz-Checksum-Mode", "ENABLED")
+	received, err := b.sendRequest(ctx, head)
 	if err != nil {
 		return fetched, err
 	}
+	if err := b.checkIdentity(listed, received); err != nil {
+		return fetched, err
+	}
+	fetched.header, fetched.encryption = selectStoredHeaders(received), convertAlgorithm(received.Get(encryptionHeader))
+	// No checksum is kept of several, or if its value does not have the form of its declared type.
+	sum, err := payload.ParseChecksumHeader(received)
+	declared := received.Get(exchange.ChecksumTypeHeader)
+	if err == nil && (declared == "" || declared == string(sum.GetType())) {
+		fetched.checksum = sum
+	}
+	tags, err := b.fetchTags(ctx, listed)
+	if err != nil {
+		return fetched, fmt.Errorf("read the tags: %w", err)
+	}
+	if tagCount, _ := strconv.Atoi(received.Get("X-Amz-Tagging-Count")); tagCount > len(tags) {
+		return fetched, fmt.Errorf("the store counts %d tags, but returns %d", tagCount, len(tags))
+	}
+	if len(tags) > 0 {
+		fetched.header.Set(exchange.TaggingHeader, tags.Encode())
+	}
+	fetched.locks, err = b.fetchLocks(ctx, listed)
+	return fetched, err
+}
+
+func selectStoredHeaders(received http.Header) http.Header {
+	stored := http.Header{}
 	for name, values := range received {
 		isKeptClass := name == storageClassHeader && exchange.IsLabelledStorageClass(values[0])
 		if isKeptClass || strings.HasPrefix(name, "X-Amz-Meta-") || slices.Contains(standardHeaders, name) {
-			fetched.header[name] = values
+			stored.Set(name, strings.Join(values, ","))
 		}
 	}
+	if encoding := stored.Get("Content-Encoding"); encoding != "" {
+		stored.Set("Content-Encoding", exchange.RemoveTransportEncoding(encoding))
+	}
+	stored.Set("Content-Type", cmp.Or(stored.Get("Content-Type"), exchange.DefaultContentType))
+	return stored
+}
+
+func (b *bucket) fetchTags(ctx context.Context, listed version) (url.Values, error) {
 	var tagging struct {
 		Tags []struct{ Key, Value string } `xml:"TagSet>Tag"`
 	}
-	_, err = b.sendRequest(ctx, configuration.newSubresourceRead(listed, "tagging"), &tagging)
+	err := b.streamRequest(ctx, b.newSubresourceRead(listed, "tagging"), func(received http.Header, body io.Reader) error {
+		// A store without tags may ignore the parameter, and send the object.
+		if trimETag(received.Get("ETag")) == listed.etag &&
+			received.Get("Content-Length") == strconv.FormatInt(listed.size, 10) {
+			return nil
+		}
+		return decodeDocument(body, "Tagging", &tagging)
+	})
 	if err != nil && !isAbsent(err) {
-		return fetched, err
+		return nil, err
 	}
-	if len(tagging.Tags) > 0 {
-		tags := url.Values{}
-		for _, tag := range tagging.Tags {
-			tags.Set(tag.Key, tag.Value)
-		}
-		fetched.header.Set("X-Amz-Tagging", tags.Encode())
+	tags := url.Values{}
+	for _, tag := range tagging.Tags {
+		tags.Set(tag.Key, tag.Value)
 	}
-	if !configuration.hasLock {
-		return fetched, nil
-	}
-	return fetched, b.fetchLocks(ctx, configuration, listed, fetched.header)
+	return tags, nil
 }
 
-// fetchLocks adds the locks that still protect a version to header.
-func (b *bucket) fetchLocks(
-	ctx context.Context, configuration bucketConfiguration, listed version, header http.Header,
-) error {
-	var locks struct {
-		Mode, Status    string
-		RetainUntilDate time.Time
+// newWriteHeader returns the headers of the PutObject or CreateMultipartUpload of a copy, without the checksum.
+func (source attributes) newWriteHeader() http.Header {
+	header := source.header.Clone()
+	if source.encryption != "" {
+		header.Set(encryptionHeader, source.encryption)
 	}
-	for _, subresource := range []string{"retention", "legal-hold"} {
-		_, err := b.sendRequest(ctx, configuration.newSubresourceRead(listed, subresource), &locks)
-		// Some stores answer 400 for a version without the lock.
-		if err != nil && !isAbsent(err) && !strings.Contains(getErrorCode(err), "ObjectLockConfiguration") {
-			return err
-		}
-	}
-	if time.Until(locks.RetainUntilDate) > minRetention {
-		header.Set(lockModeHeader, locks.Mode)
-		header.Set(retainUntilHeader, locks.RetainUntilDate.UTC().Truncate(time.Millisecond).Format(time.RFC3339Nano))
-	}
-	if locks.Status == string(metadata.LegalHoldOn) {
-		header.Set(legalHoldHeader, locks.Status)
-	}
-	return nil
+	source.locks.setHeaders(header)
+	return header
 }
 
-// findDifference returns the name of a header in which a copy differs from source, or "".
-func (source attributes) findDifference(copied attributes) string {
+// compareCopy fails if copied differs from source.
+func (source attributes) compareCopy(copied attributes) error {
 	for _, names := range []http.Header{source.header, copied.header} {
 		for name := range names {
-			expected := strings.Join(source.header[name], ",")
-			if name == "Content-Type" {
-				expected = cmp.Or(expected, exchange.DefaultContentType)
-			}
-			if expected != strings.Join(copied.header[name], ",") {
-				return name
+			if expected, actual := source.header.Get(name), copied.header.Get(name); expected != actual {
+				return newDifferenceError(name, expected, actual)
 			}
 		}
 	}
-	if source.encryption != "" && copied.encryption == "" {
-		return encryptionHeader
+	// The target's default may encrypt more.
+	if source.encryption != "" && copied.encryption == "" ||
+		source.encryption == kmsAlgorithm && copied.encryption != kmsAlgorithm {
+		return newDifferenceError(encryptionHeader, source.encryption, copied.encryption)
 	}
-	return ""
+	return source.locks.compareCopy(copied.locks)
+}
+
+func newDifferenceError(name, source, target string) error {
+	return errDifferent.Errorf("%s is %q in the source, and %q in the target", name, source, target)
 }

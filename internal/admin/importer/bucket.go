@@ -1,15 +1,13 @@
 package importer
 
 import (
-	"cmp"
 	"context"
 	"encoding/xml"
 	"fmt"
 	"io"
-	"iter"
 	"net/http"
 	"net/url"
-	"slices"
+	"strings"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -17,7 +15,7 @@ import (
 
 	"restripe/internal/base/clock"
 	"restripe/internal/base/errkind"
-	"restripe/internal/metadata"
+	"restripe/internal/gateway/s3/sigv4"
 )
 
 const (
@@ -25,7 +23,8 @@ const (
 	requestLifetime = time.Hour
 	// progressTimeout ends a request that transfers nothing for that long.
 	progressTimeout = 2 * time.Minute
-	maxDocumentSize = 1 << 20
+	// maxDocumentSize exceeds a listing of 1,000 keys of 1,024 percent-encoded bytes.
+	maxDocumentSize = 16 << 20
 )
 
 // Location is a bucket of any S3 store.
@@ -39,11 +38,15 @@ type Location struct {
 // bucket sends the requests for versions itself, because minio-go interprets and normalizes their headers.
 type bucket struct {
 	name      string
-	core      *minio.Core
-	transport *http.Transport
+	secretKey string
+	// isTarget means that the store is this cluster, whose listings have S3's order and survive concurrent deletions.
+	isTarget      bool
+	core          *minio.Core
+	transport     *http.Transport
+	configuration bucketConfiguration
 }
 
-func openBucket(location Location) (*bucket, error) {
+func openBucket(location Location, isTarget bool) (*bucket, error) {
 	endpoint, err := url.Parse(location.Endpoint)
 	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || len(endpoint.Path) > 1 {
 		return nil, errkind.Invalid.Errorf("endpoint %q is not an http or https URL without a path", location.Endpoint)
@@ -58,10 +61,12 @@ func openBucket(location Location) (*bucket, error) {
 		Creds: credentials.NewStaticV4(location.AccessKey, location.SecretKey, ""), Region: location.Region,
 		Secure: isSecure, Transport: transport,
 	})
-	return &bucket{name: location.Bucket, core: core, transport: transport}, err
+	return &bucket{
+		name: location.Bucket, secretKey: location.SecretKey, isTarget: isTarget, core: core, transport: transport,
+	}, err
 }
 
-// request is an operation on a key.
+// request is an operation on a key, or on the bucket if key is empty.
 type request struct {
 	method, key string
 	query       url.Values
@@ -96,6 +101,11 @@ func (b *bucket) streamRequest(ctx context.Context, sent request, consume func(h
 	if sent.header != nil {
 		httpRequest.Header = sent.header.Clone()
 	}
+	if b.isTarget {
+		if err := sigv4.ResignRequest(httpRequest, b.secretKey); err != nil {
+			return err
+		}
+	}
 	// Otherwise a proxy may decompress an object that has a Content-Encoding.
 	httpRequest.Header.Set("Accept-Encoding", "identity")
 	if sent.size > 0 {
@@ -116,84 +126,43 @@ func (b *bucket) streamRequest(ctx context.Context, sent request, consume func(h
 	return consume(response.Header, progressReader{response.Body, ctx})
 }
 
-// sendRequest decodes the response into document, unless that is nil.
-func (b *bucket) sendRequest(ctx context.Context, sent request, document any) (header http.Header, err error) {
+// sendRequest discards the body of the response.
+func (b *bucket) sendRequest(ctx context.Context, sent request) (header http.Header, err error) {
 	err = b.streamRequest(ctx, sent, func(received http.Header, body io.Reader) error {
 		header = received
-		content, err := io.ReadAll(io.LimitReader(body, maxDocumentSize))
-		if err != nil || document == nil {
-			return err
-		}
-		return xml.Unmarshal(content, document)
+		_, err := io.Copy(io.Discard, io.LimitReader(body, maxDocumentSize))
+		return err
 	})
 	return header, err
 }
 
-// version is an entry of a listing.
-type version struct {
-	key            string
-	id             metadata.VersionID
-	etag           string
-	size           int64
-	isDeleteMarker bool
-	// unixSeconds is the modification time, with the precision of this store's listings.
-	unixSeconds int64
+// fetchDocument passes the response to decodeDocument.
+func (b *bucket) fetchDocument(ctx context.Context, sent request, rootName string, document any) error {
+	return b.streamRequest(ctx, sent, func(_ http.Header, body io.Reader) error {
+		return decodeDocument(body, rootName, document)
+	})
 }
 
-// history is the versions of one key, the oldest first.
-type history []version
+// unexpectedRootError is the name of the root element of a response that is not the requested document.
+type unexpectedRootError string
 
-// listHistories yields the keys with prefix in ascending order. isVersioned is false only for a bucket whose store may
-// lack the listing of versions.
-func (b *bucket) listHistories(ctx context.Context, prefix string, isVersioned bool) iter.Seq2[history, error] {
-	return func(yield func(history, error) bool) {
-		var current history
-		options := minio.ListObjectsOptions{Prefix: prefix, Recursive: true, WithVersions: isVersioned}
-		for entry := range b.core.ListObjectsIter(ctx, b.name, options) {
-			if entry.Err == nil && len(current) > 0 && entry.Key < current[0].key {
-				entry.Err = fmt.Errorf("key %q follows %q", entry.Key, current[0].key)
-			}
-			if entry.Err != nil {
-				yield(nil, fmt.Errorf("list bucket %q at %s: %w", b.name, b.core.EndpointURL().Host, entry.Err))
-				return
-			}
-			if len(current) > 0 && entry.Key != current[0].key {
-				slices.Reverse(current)
-				if !yield(current, nil) {
-					return
-				}
-				current = nil
-			}
-			current = append(current, newVersion(entry))
-		}
-		// The iterator ends without an error when ctx does, and the last key may then lack versions.
-		if ctx.Err() != nil {
-			yield(nil, context.Cause(ctx))
-		} else if len(current) > 0 {
-			slices.Reverse(current)
-			yield(current, nil)
-		}
-	}
+func (rootName unexpectedRootError) Error() string {
+	return fmt.Sprintf("the response has the root element <%s>", string(rootName))
 }
 
-func newVersion(entry minio.ObjectInfo) version {
-	listed := version{
-		key: entry.Key, id: cmp.Or(metadata.VersionID(entry.VersionID), metadata.NullVersion),
-		isDeleteMarker: entry.IsDeleteMarker, unixSeconds: entry.LastModified.Unix(),
+// decodeDocument fails unless the name of the root element contains rootName. Stores vary in the full name, and a
+// response with status 200 can be an <Error> or the page of a proxy.
+func decodeDocument(body io.Reader, rootName string, document any) error {
+	content, err := io.ReadAll(io.LimitReader(body, maxDocumentSize))
+	if err != nil {
+		return err
 	}
-	if !entry.IsDeleteMarker {
-		listed.etag, listed.size = trimETag(entry.ETag), entry.Size
+	var root struct{ XMLName xml.Name }
+	if err = xml.Unmarshal(content, &root); err == nil && !strings.Contains(root.XMLName.Local, rootName) {
+		err = unexpectedRootError(root.XMLName.Local)
 	}
-	return listed
-}
-
-// fetchHistory returns the versions of one key.
-func (b *bucket) fetchHistory(ctx context.Context, key string) (history, error) {
-	for listed, err := range b.listHistories(ctx, key, true) {
-		if err != nil || listed[0].key == key {
-			return listed, err
-		}
-		break
+	if err != nil {
+		return fmt.Errorf("expected a %s document: %w", rootName, err)
 	}
-	return nil, nil
+	return xml.Unmarshal(content, document)
 }

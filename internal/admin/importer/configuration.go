@@ -1,65 +1,204 @@
 package importer
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
+	"io"
 	"net/http"
+	"net/url"
+	"slices"
+	"time"
 
 	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/sse"
 )
 
-// bucketConfiguration is what the versions of a bucket depend on.
+// bucketConfiguration has the settings that protect the versions of a bucket.
 type bucketConfiguration struct {
 	// versioning is empty if it has never been enabled.
 	versioning string
 	hasLock    bool
-	// The default retention is nil without one.
-	mode     *minio.RetentionMode
-	validity *uint
-	unit     *minio.ValidityUnit
+	retention  defaultRetention
+	// encryption is the default, as a result of convertAlgorithm.
+	encryption string
+}
+
+// defaultRetention is the zero value without one.
+type defaultRetention struct {
+	Mode        minio.RetentionMode
+	Days, Years uint
+}
+
+func (retention defaultRetention) String() string {
+	switch {
+	case retention.Years > 0:
+		return fmt.Sprintf("%s for %d years", retention.Mode, retention.Years)
+	case retention.Days > 0:
+		return fmt.Sprintf("%s for %d days", retention.Mode, retention.Days)
+	}
+	return ""
+}
+
+// covers reports whether retention is at least as long and as strict as other.
+func (retention defaultRetention) covers(other defaultRetention) bool {
+	return retention.Days+365*retention.Years >= other.Days+365*other.Years &&
+		(retention.Mode == minio.Compliance || other.Mode != minio.Compliance)
+}
+
+// isUnsupported reports whether err says that a store lacks the operation.
+func isUnsupported(err error) bool {
+	return getStatus(err) == http.StatusNotImplemented || getStatus(err) == http.StatusMethodNotAllowed
 }
 
 // isAbsent reports whether err says that a store has no such setting. A refusal does not, because it could hide a lock.
+// Nor does a 404 without an S3 code, or one that concerns the bucket or version itself.
 func isAbsent(err error) bool {
-	status := getStatus(err)
-	return status == http.StatusNotImplemented ||
-		status == http.StatusNotFound && getErrorCode(err) != minio.NoSuchBucket
+	otherCodes := []string{"", minio.NoSuchBucket, minio.NoSuchKey, minio.NoSuchVersion}
+	return isUnsupported(err) || getStatus(err) == http.StatusNotFound && !slices.Contains(otherCodes, getErrorCode(err))
 }
 
-func (b *bucket) fetchConfiguration(ctx context.Context) (configuration bucketConfiguration, err error) {
-	versioning, err := b.core.GetBucketVersioning(ctx, b.name)
-	if err != nil && !isAbsent(err) {
-		return configuration, err
+// fetchSetting leaves document unchanged if the bucket lacks the setting. It returns the Date of a successful response.
+func (b *bucket) fetchSetting(ctx context.Context, subresource, rootName string, document any) (date time.Time, err error) {
+	read := request{method: http.MethodGet, query: url.Values{subresource: {""}}}
+	err = retryTransientErrors(ctx, func() error {
+		err := b.streamRequest(ctx, read, func(received http.Header, body io.Reader) error {
+			date, _ = http.ParseTime(received.Get("Date"))
+			return decodeDocument(body, rootName, document)
+		})
+		// A store without the setting may ignore the parameter, and list the bucket.
+		if isAbsent(err) || errors.Is(err, unexpectedRootError("ListBucketResult")) {
+			return nil
+		}
+		return err
+	})
+	if err != nil {
+		return date, fmt.Errorf("read the %s configuration: %w", subresource, err)
 	}
-	configuration.versioning = versioning.Status
-	if versioning.Status == "" {
-		return configuration, nil
-	}
-	var state string
-	state, configuration.mode, configuration.validity, configuration.unit, err = b.core.GetObjectLockConfig(ctx, b.name)
-	if err != nil && !isAbsent(err) {
-		return configuration, err
-	}
-	configuration.hasLock = state == "Enabled"
-	return configuration, nil
+	return date, nil
 }
 
-// prepareTarget creates the bucket if it is missing, and adds the settings of source that it lacks.
-func (b *bucket) prepareTarget(ctx context.Context, source bucketConfiguration) error {
-	current, err := b.fetchConfiguration(ctx)
+// loadConfiguration sets b.configuration. It returns the store's time, which is zero if that is unknown.
+func (b *bucket) loadConfiguration(ctx context.Context) (time.Time, error) {
+	var settings struct {
+		Status, ObjectLockEnabled string
+		Rules                     []struct {
+			Retention defaultRetention `xml:"DefaultRetention"`
+			Algorithm string           `xml:"ApplyServerSideEncryptionByDefault>SSEAlgorithm"`
+		} `xml:"Rule"`
+	}
+	if _, err := b.fetchSetting(ctx, "encryption", "EncryptionConfiguration", &settings); err != nil {
+		return time.Time{}, err
+	}
+	date, err := b.fetchSetting(ctx, "versioning", "VersioningConfiguration", &settings)
+	if err != nil {
+		return date, err
+	}
+	if settings.Status != "" {
+		if _, err := b.fetchSetting(ctx, "object-lock", "ObjectLockConfiguration", &settings); err != nil {
+			return date, err
+		}
+	}
+	b.configuration = bucketConfiguration{versioning: settings.Status, hasLock: settings.ObjectLockEnabled == "Enabled"}
+	for _, rule := range settings.Rules {
+		if rule.Algorithm != "" {
+			b.configuration.encryption = convertAlgorithm(rule.Algorithm)
+		} else if rule.Retention.Mode != "" {
+			b.configuration.retention = rule.Retention
+		}
+	}
+	return date, nil
+}
+
+// prepareBuckets loads both configurations, raises the target's unless the run only verifies, and reports their
+// differences.
+func (run *importer) prepareBuckets(ctx context.Context) error {
+	sourceDate, err := run.source.loadConfiguration(ctx)
+	if err != nil {
+		return fmt.Errorf("read the source bucket %q: %w", run.source.name, err)
+	}
+	loadedAt := time.Now()
+	run.startedAt = cmp.Or(sourceDate, loadedAt)
+	if !run.options.VerifiesOnly {
+		if err := run.target.raiseProtection(ctx, run.source.configuration); err != nil {
+			return fmt.Errorf("prepare the target bucket %q: %w", run.target.name, err)
+		}
+	}
+	sourceDate = run.startedAt.Add(time.Since(loadedAt))
+	targetDate, err := run.target.loadConfiguration(ctx)
+	if err != nil {
+		return fmt.Errorf("read the target bucket %q: %w", run.target.name, err)
+	}
+	run.clockOffsetSeconds = max(0, sourceDate.Unix()-targetDate.Unix())
+	run.report.SettingDifferences = listSettingDifferences(run.source.configuration, run.target.configuration,
+		run.options.VerifiesOnly)
+	return nil
+}
+
+// raiseProtection creates the bucket if it is missing, and copies each setting in which source protects more.
+func (b *bucket) raiseProtection(ctx context.Context, source bucketConfiguration) error {
+	_, err := b.loadConfiguration(ctx)
 	if getErrorCode(err) == minio.NoSuchBucket {
-		err = b.core.MakeBucket(ctx, b.name, minio.MakeBucketOptions{})
+		// A concurrent import of another prefix may have created it.
+		if err = b.core.MakeBucket(ctx, b.name, minio.MakeBucketOptions{}); getErrorCode(err) == minio.BucketAlreadyOwnedByYou {
+			err = nil
+		}
 	}
 	if err != nil {
 		return err
 	}
-	if current.versioning == "" && source.versioning != "" || source.hasLock && current.versioning != minio.Enabled {
-		err := b.core.SetBucketVersioning(ctx, b.name, minio.BucketVersioningConfiguration{Status: source.versioning})
-		if err != nil {
-			return err
+	current := b.configuration
+	if source.encryption != "" && current.encryption == "" {
+		rule := sse.Rule{Apply: sse.ApplySSEByDefault{SSEAlgorithm: source.encryption}}
+		if err := b.core.SetBucketEncryption(ctx, b.name, &sse.Configuration{Rules: []sse.Rule{rule}}); err != nil {
+			return fmt.Errorf("set the default encryption: %w", err)
 		}
 	}
-	if source.hasLock && !current.hasLock || source.mode != nil && current.mode == nil {
-		return b.core.SetObjectLockConfig(ctx, b.name, source.mode, source.validity, source.unit)
+	if !current.coversVersioning(source) {
+		err := b.core.SetBucketVersioning(ctx, b.name, minio.BucketVersioningConfiguration{Status: source.versioning})
+		if err != nil {
+			return fmt.Errorf("set the versioning: %w", err)
+		}
+	}
+	retention := source.retention
+	if !current.retention.covers(retention) && retention.covers(current.retention) {
+		validity, unit := retention.Days, minio.Days
+		if retention.Years > 0 {
+			validity, unit = retention.Years, minio.Years
+		}
+		return b.core.SetObjectLockConfig(ctx, b.name, &retention.Mode, &validity, &unit)
+	}
+	if source.hasLock && !current.hasLock {
+		return b.core.SetObjectLockConfig(ctx, b.name, nil, nil, nil)
 	}
 	return nil
+}
+
+// coversVersioning reports whether configuration keeps every version that other does.
+func (configuration bucketConfiguration) coversVersioning(other bucketConfiguration) bool {
+	return configuration.versioning == other.versioning || configuration.versioning == minio.Enabled ||
+		other.versioning == ""
+}
+
+// listSettingDifferences omits the settings in which target protects more, unless isExact is true. Any default
+// encryption of target suffices, because it may be that of its cluster.
+func listSettingDifferences(source, target bucketConfiguration, isExact bool) []string {
+	differences := []string{}
+	for _, setting := range []struct {
+		name           string
+		source, target any
+		isCovered      bool
+	}{
+		{"versioning", source.versioning, target.versioning, !isExact && target.coversVersioning(source)},
+		{"Object Lock", source.hasLock, target.hasLock, !isExact && target.hasLock},
+		{"default retention", source.retention, target.retention, !isExact && target.retention.covers(source.retention)},
+		{"default encryption", source.encryption, target.encryption, target.encryption != ""},
+	} {
+		if setting.source != setting.target && !setting.isCovered {
+			err := newDifferenceError(setting.name, fmt.Sprint(setting.source), fmt.Sprint(setting.target))
+			differences = append(differences, err.Error())
+		}
+	}
+	return differences
 }

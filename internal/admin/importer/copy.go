@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/md5"
-	"crypto/sha256"
 	"encoding/base64"
 	"encoding/hex"
 	"encoding/xml"
@@ -17,10 +16,13 @@ import (
 	"strings"
 	"time"
 
-	"restripe/internal/gateway/s3/exchange"
-
 	"github.com/minio/minio-go/v7"
 	"golang.org/x/sync/errgroup"
+
+	"restripe/internal/base/checksum"
+	"restripe/internal/gateway/s3/exchange"
+	"restripe/internal/gateway/s3/payload"
+	"restripe/internal/metadata"
 )
 
 const (
@@ -45,56 +47,56 @@ func newOriginHeader(next version, target history) http.Header {
 	return header
 }
 
-// copyVersion reports whether the source's ETag has proved the bytes, which it then does before the commit.
-func (run *importer) copyVersion(ctx context.Context, listed version, origin http.Header) (isVerified bool, err error) {
+// copyVersion checks the bytes before the commit: against the source's ETag, or if that is no digest of them, against
+// a separate read.
+func (run *importer) copyVersion(ctx context.Context, listed version, origin http.Header) (isReadTwice bool, err error) {
 	if listed.isDeleteMarker {
-		_, err := run.target.sendRequest(ctx, request{method: http.MethodDelete, key: listed.key, header: origin}, nil)
-		return true, err
+		_, err := run.target.sendRequest(ctx, request{method: http.MethodDelete, key: listed.key, header: origin})
+		return false, err
 	}
-	fetched, err := run.source.fetchAttributes(ctx, run.configuration, listed)
+	fetched, err := run.source.fetchAttributes(ctx, listed)
 	if err != nil {
 		return false, err
 	}
-	if fetched.encryption != "" {
-		fetched.header.Set(encryptionHeader, "AES256")
-	}
+	header := fetched.newWriteHeader()
 	digestText, partCountText, isMultipart := strings.Cut(listed.etag, "-")
 	digest, err := hex.DecodeString(digestText)
-	if err != nil || len(digest) != md5.Size || run.options.HasOpaqueETags ||
-		strings.HasPrefix(fetched.encryption, "aws:kms") {
+	if err != nil || len(digest) != md5.Size || run.options.HasOpaqueETags || fetched.encryption == kmsAlgorithm {
 		digest = nil
 	}
 	if isMultipart && listed.size > 0 || listed.size > maxPartSize {
-		partSizes := run.fetchPartSizes(ctx, listed, partCountText)
-		if partSizes == nil {
-			partSizes, digest = divideSize(listed.size), nil
+		job := multipartCopy{listed: listed, digest: digest, attributes: header, completion: origin}
+		if job.partSizes, err = run.fetchPartSizes(ctx, listed, partCountText); err != nil {
+			return false, err
 		}
-		return run.copyParts(ctx, multipartCopy{listed, partSizes, digest, fetched.header, origin})
+		hasSameParts := job.partSizes != nil
+		if !hasSameParts {
+			job.partSizes, job.digest = divideSize(listed.size), nil
+		}
+		job.addChecksum(fetched.checksum, hasSameParts)
+		return job.digest == nil, run.copyParts(ctx, job)
 	}
-	maps.Copy(fetched.header, origin)
-	isVerified = digest != nil && !isMultipart
-	if isVerified {
-		fetched.header.Set("Content-Md5", base64.StdEncoding.EncodeToString(digest))
+	if isReadTwice = digest == nil || isMultipart; isReadTwice {
+		if digest, err = run.source.hashBytes(ctx, listed, byteRange{size: listed.size}, md5.New()); err != nil {
+			return false, err
+		}
 	}
-	err = run.source.streamRequest(
-		ctx,
-		run.configuration.newRead(http.MethodGet, listed),
-		func(_ http.Header, body io.Reader) error {
-			put := request{
-				method: http.MethodPut,
-				key:    listed.key,
-				header: fetched.header,
-				body:   body,
-				size:   listed.size,
-			}
-			_, err := run.target.sendRequest(ctx, put, nil)
-			return err
-		},
-	)
-	if getErrorCode(err) == "BadDigest" {
-		err = newDigestError(listed)
+	maps.Copy(header, origin)
+	header.Set("Content-Md5", base64.StdEncoding.EncodeToString(digest))
+	if sum := fetched.checksum; sum.Algorithm != "" && sum.GetType() == metadata.FullObjectChecksum {
+		header.Set(payload.GetChecksumHeader(sum.Algorithm), sum.Value)
 	}
-	return isVerified, err
+	err = run.source.readBytes(ctx, listed, byteRange{size: listed.size}, func(body io.Reader) error {
+		put := request{method: http.MethodPut, key: listed.key, header: header, body: body, size: listed.size}
+		_, err := run.target.sendRequest(ctx, put)
+		return err
+	})
+	if getErrorCode(err) == "BadDigest" && !isReadTwice {
+		err = fmt.Errorf("%w (%w)", newDigestError(listed), err)
+	} else if getErrorCode(err) == "BadDigest" {
+		err = fmt.Errorf("the source's bytes do not match their checksum or an earlier read: %w", err)
+	}
+	return isReadTwice, err
 }
 
 func newDigestError(listed version) error {
@@ -105,25 +107,36 @@ func newDigestError(listed version) error {
 }
 
 // fetchPartSizes returns nil unless the source tells the parts, and the target can store the same ones.
-func (run *importer) fetchPartSizes(ctx context.Context, listed version, partCountText string) (partSizes []int64) {
+func (run *importer) fetchPartSizes(
+	ctx context.Context, listed version, partCountText string,
+) (partSizes []int64, err error) {
 	partCount, _ := strconv.Atoi(partCountText)
 	var totalSize int64
 	for number := 1; number <= min(partCount, maxPartCount); number++ {
-		head := run.configuration.newRead(http.MethodHead, listed)
+		head := run.source.newRead(http.MethodHead, listed)
 		head.query.Set("partNumber", strconv.Itoa(number))
-		header, headErr := run.source.sendRequest(ctx, head, nil)
-		size, err := strconv.ParseInt(header.Get("Content-Length"), 10, 64)
+		var header http.Header
+		err := retryTransientErrors(ctx, func() (err error) {
+			header, err = run.source.sendRequest(ctx, head)
+			return err
+		})
+		// A store answers 416 if the parts' numbers have gaps.
+		if status := getStatus(err); err != nil && !isUnsupported(err) && status != http.StatusBadRequest &&
+			status != http.StatusRequestedRangeNotSatisfiable {
+			return nil, fmt.Errorf("read the size of part %d: %w", number, err)
+		}
+		size, _ := strconv.ParseInt(header.Get("Content-Length"), 10, 64)
 		totalSize += size
 		isSizeValid := size > 0 && size <= maxPartSize && (size >= minPartSize || number == partCount)
-		if headErr != nil || err != nil || !isSizeValid || totalSize > listed.size {
-			return nil
+		if !isSizeValid || totalSize > listed.size {
+			return nil, nil
 		}
 		partSizes = append(partSizes, size)
 	}
 	if totalSize != listed.size {
-		return nil
+		return nil, nil
 	}
-	return partSizes
+	return partSizes, nil
 }
 
 func divideSize(size int64) (partSizes []int64) {
@@ -138,18 +151,30 @@ type multipartCopy struct {
 	listed    version
 	partSizes []int64
 	// digest is the MD5 of the parts' MD5 digests, or nil if that is unknown.
-	digest             []byte
-	attributes, origin http.Header
+	digest []byte
+	// attributes are the headers of CreateMultipartUpload, and completion those of CompleteMultipartUpload.
+	attributes, completion http.Header
 }
 
-func (run *importer) copyParts(ctx context.Context, job multipartCopy) (isVerified bool, err error) {
+// addChecksum makes the target compute and check sum, unless that depends on parts that the copy does not have.
+func (job multipartCopy) addChecksum(sum metadata.Checksum, hasSameParts bool) {
+	isComposite := sum.GetType() == metadata.CompositeChecksum
+	if sum.Algorithm == "" || isComposite && !hasSameParts || !isComposite && !checksum.IsCRC(sum.Algorithm) {
+		return
+	}
+	job.attributes.Set(exchange.ChecksumAlgorithmHeader, sum.Algorithm)
+	job.attributes.Set(exchange.ChecksumTypeHeader, string(sum.GetType()))
+	job.completion.Set(payload.GetChecksumHeader(sum.Algorithm), sum.Value)
+}
+
+func (run *importer) copyParts(ctx context.Context, job multipartCopy) (err error) {
 	key := job.listed.key
 	var upload struct {
 		ID string `xml:"UploadId"`
 	}
 	creation := request{method: http.MethodPost, key: key, query: url.Values{"uploads": {""}}, header: job.attributes}
-	if _, err := run.target.sendRequest(ctx, creation, &upload); err != nil {
-		return false, err
+	if err := run.target.fetchDocument(ctx, creation, "InitiateMultipartUploadResult", &upload); err != nil {
+		return err
 	}
 	defer func() {
 		if err != nil {
@@ -171,43 +196,46 @@ func (run *importer) copyParts(ctx context.Context, job multipartCopy) (isVerifi
 		put.query = url.Values{"uploadId": {upload.ID}, "partNumber": {strconv.Itoa(index + 1)}}
 		copies.Go(func() error {
 			return retryTransientErrors(copyCtx, func() (err error) {
-				parts[index].ETag, digests[index], err = run.copyPart(copyCtx, job.listed, offset, put)
+				digests[index], err = run.copyPart(copyCtx, job, byteRange{offset, size}, put)
+				parts[index].ETag = hex.EncodeToString(digests[index])
 				return err
 			})
 		})
 	}
 	if err := copies.Wait(); err != nil {
-		return false, err
+		return err
 	}
 	if digest := md5.Sum(bytes.Join(digests, nil)); job.digest != nil && !bytes.Equal(digest[:], job.digest) {
-		return false, newDigestError(job.listed)
+		return newDigestError(job.listed)
 	}
-	isVerified = job.digest != nil
-	for index, part := range parts {
-		isVerified = isVerified && part.ETag == hex.EncodeToString(digests[index])
-	}
-	return isVerified, run.completeUpload(ctx, job, upload.ID, parts)
+	return run.completeUpload(ctx, job, upload.ID, parts)
 }
 
-// copyPart returns the target's ETag of the part, and the MD5 digest of what it has read.
+// copyPart returns the MD5 digest of the bytes that it has read and the target has stored.
 func (run *importer) copyPart(
-	ctx context.Context, listed version, offset int64, put request,
-) (etag string, digest []byte, err error) {
-	read := run.configuration.newRead(http.MethodGet, listed)
-	read.header.Set("Range", fmt.Sprintf("bytes=%d-%d", offset, offset+put.size-1))
-	err = run.source.streamRequest(ctx, read, func(received http.Header, body io.Reader) error {
-		if received.Get("Content-Length") != strconv.FormatInt(put.size, 10) {
-			return errDifferent.Errorf("the source has not answered a range of %d bytes with that many", put.size)
-		}
+	ctx context.Context, job multipartCopy, part byteRange, put request,
+) (digest []byte, err error) {
+	err = run.source.readBytes(ctx, job.listed, part, func(body io.Reader) error {
 		hash := md5.New()
 		put.body = io.TeeReader(body, hash)
-		header, err := run.target.sendRequest(ctx, put, nil)
-		if err == nil {
-			etag, digest = trimETag(header.Get("ETag")), hash.Sum(nil)
+		header, err := run.target.sendRequest(ctx, put)
+		if err != nil {
+			return err
 		}
-		return err
+		digest = hash.Sum(nil)
+		if etag := trimETag(header.Get("ETag")); etag != hex.EncodeToString(digest) {
+			return fmt.Errorf("the target gave the part at offset %d the ETag %s, expected %x", part.offset, etag, digest)
+		}
+		return nil
 	})
-	return etag, digest, err
+	if err != nil || job.digest != nil {
+		return digest, err
+	}
+	secondDigest, err := run.source.hashBytes(ctx, job.listed, part, md5.New())
+	if err == nil && !bytes.Equal(digest, secondDigest) {
+		err = fmt.Errorf("two reads of the source's part at offset %d differ", part.offset)
+	}
+	return digest, err
 }
 
 func (run *importer) completeUpload(
@@ -220,52 +248,8 @@ func (run *importer) completeUpload(
 	if err != nil {
 		return err
 	}
-	_, err = run.target.sendRequest(ctx, request{
-		method: http.MethodPost, key: job.listed.key, query: url.Values{"uploadId": {uploadID}}, header: job.origin,
+	return run.target.fetchDocument(ctx, request{
+		method: http.MethodPost, key: job.listed.key, query: url.Values{"uploadId": {uploadID}}, header: job.completion,
 		body: bytes.NewReader(document), size: int64(len(document)),
-	}, nil)
-	return err
-}
-
-// compareVersion reads a version from both buckets. Its listings are equal.
-func (run *importer) compareVersion(ctx context.Context, listed version) error {
-	if listed.isDeleteMarker {
-		return nil
-	}
-	// The target may be versioned although the source is not.
-	configurations := [2]bucketConfiguration{
-		run.configuration,
-		{versioning: minio.Enabled, hasLock: run.configuration.hasLock},
-	}
-	var fetched [2]attributes
-	var digests [2][]byte
-	reads, ctx := errgroup.WithContext(ctx)
-	for index, side := range [2]*bucket{run.source, run.target} {
-		reads.Go(func() (err error) {
-			if fetched[index], err = side.fetchAttributes(ctx, configurations[index], listed); err != nil {
-				return err
-			}
-			return side.streamRequest(
-				ctx,
-				configurations[index].newRead(http.MethodGet, listed),
-				func(_ http.Header, body io.Reader) error {
-					hash := sha256.New()
-					_, err := io.Copy(hash, body)
-					digests[index] = hash.Sum(nil)
-					return err
-				},
-			)
-		})
-	}
-	if err := reads.Wait(); err != nil {
-		return err
-	}
-	if !bytes.Equal(digests[0], digests[1]) {
-		return errDifferent.Errorf("the bytes differ")
-	}
-	if name := fetched[0].findDifference(fetched[1]); name != "" {
-		return errDifferent.Errorf("%s is %q in the source, and %q in the target",
-			name, fetched[0].header.Get(name), fetched[1].header.Get(name))
-	}
-	return nil
+	}, "CompleteMultipartUploadResult", &struct{}{})
 }

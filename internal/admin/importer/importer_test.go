@@ -37,7 +37,7 @@ func TestPlanOfAKey(t *testing.T) {
 			parseHistory(test.misplaced),
 			test.extraCount,
 		}
-		require.Equal(t, expected, planKey(parseHistory(test.source), parseHistory(test.target)), test.name)
+		require.Equal(t, expected, planKey(parseHistory(test.source), parseHistory(test.target), 0), test.name)
 	}
 }
 

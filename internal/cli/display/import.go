@@ -26,10 +26,18 @@ func FormatImportProgress(report importer.Report, elapsed time.Duration) string 
 	return fmt.Sprintf("%s %s/s, at key %q", formatImportCounts(report), FormatBytes(bytesPerSecond), report.ListedKey)
 }
 
+// FormatImportFailure returns one line.
+func FormatImportFailure(failure importer.Failure) string {
+	return fmt.Sprintf("%q: %s", failure.Key, failure.Reason)
+}
+
 // PrintBucketImport prints the result of an import that has visited every key.
 func PrintBucketImport(output io.Writer, report importer.Report) {
 	for _, failure := range report.Failures {
-		fmt.Fprintf(output, "%q: %s\n", failure.Key, failure.Reason)
+		fmt.Fprintln(output, FormatImportFailure(failure))
+	}
+	for _, difference := range report.SettingDifferences {
+		fmt.Fprintln(output, "Bucket:", difference)
 	}
 	fmt.Fprintln(output, formatImportCounts(report))
 }

@@ -1,5 +1,10 @@
 package exchange
 
+import (
+	"slices"
+	"strings"
+)
+
 // The names of the headers that S3 defines, in lower case.
 const (
 	ACLHeader               = "x-amz-acl"
@@ -47,3 +52,11 @@ var OriginHeaders = []string{OriginVersionHeader, OriginTimeHeader, OriginETagHe
 
 // DefaultContentType is that of an object that was stored without one.
 const DefaultContentType = "binary/octet-stream"
+
+// RemoveTransportEncoding removes aws-chunked, which describes the request and not the object.
+func RemoveTransportEncoding(contentEncoding string) string {
+	encodings := slices.DeleteFunc(strings.Split(contentEncoding, ","), func(encoding string) bool {
+		return strings.EqualFold(strings.TrimSpace(encoding), "aws-chunked")
+	})
+	return strings.TrimSpace(strings.Join(encodings, ","))
+}

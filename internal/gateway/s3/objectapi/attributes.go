@@ -42,7 +42,7 @@ func parseAttributes(header http.Header, now time.Time) (metadata.Attributes, er
 		if userKey, isUserMetadata := strings.CutPrefix(name, exchange.UserMetadataPrefix); isUserMetadata {
 			userMetadataSize += len(userKey) + len(value)
 		} else if name == "content-encoding" {
-			value = removeTransportEncoding(value)
+			value = exchange.RemoveTransportEncoding(value)
 			if value == "" {
 				continue
 			}
@@ -79,14 +79,6 @@ func validateHeaderValue(name, value string) error {
 		return apierror.InvalidArgument.Errorf("value %q of %s has a control character or is not valid UTF-8", value, name)
 	}
 	return nil
-}
-
-// removeTransportEncoding removes aws-chunked, which describes the request and not the object.
-func removeTransportEncoding(contentEncoding string) string {
-	encodings := slices.DeleteFunc(strings.Split(contentEncoding, ","), func(encoding string) bool {
-		return strings.EqualFold(strings.TrimSpace(encoding), "aws-chunked")
-	})
-	return strings.TrimSpace(strings.Join(encodings, ","))
 }
 
 // parseOverrides returns the response-* parameters by the lower-case name of the header that each replaces.

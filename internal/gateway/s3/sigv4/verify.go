@@ -148,13 +148,17 @@ func (signature *Signature) VerifyTrailer(trailer, claimed string) error {
 	return nil
 }
 
-// advanceChain compares claimed in constant time with the signature of the string to sign, and on a match
-// makes it the latest signature of the chain.
-func (signature *Signature) advanceChain(claimed, algorithmName string, lines ...string) (isMatch bool) {
+func (signature *Signature) signLines(algorithmName string, lines ...string) []byte {
 	signature.mac.Reset()
 	_, _ = io.WriteString(
 		signature.mac, algorithmName+"\n"+signature.timestamp+"\n"+signature.scope+"\n"+strings.Join(lines, "\n"))
-	if !hmac.Equal(hex.AppendEncode(nil, signature.mac.Sum(nil)), []byte(claimed)) {
+	return signature.mac.Sum(nil)
+}
+
+// advanceChain compares claimed in constant time with the signature of the string to sign, and on a match
+// makes it the latest signature of the chain.
+func (signature *Signature) advanceChain(claimed, algorithmName string, lines ...string) (isMatch bool) {
+	if !hmac.Equal(hex.AppendEncode(nil, signature.signLines(algorithmName, lines...)), []byte(claimed)) {
 		return false
 	}
 	signature.previous = claimed

@@ -1,0 +1,85 @@
+package importer
+
+import (
+	"slices"
+
+	"restripe/internal/metadata"
+)
+
+// version is what both stores list of a version or delete marker.
+type version struct {
+	key            string
+	id             metadata.VersionID
+	etag           string
+	size           int64
+	isDeleteMarker bool
+	// unixSeconds is the modification time, with the precision of this store's listings.
+	unixSeconds int64
+}
+
+// history is the versions of one key, the oldest first.
+type history []version
+
+// getLatest returns the zero version for an empty history.
+func (versions history) getLatest() version {
+	if len(versions) == 0 {
+		return version{}
+	}
+	return versions[len(versions)-1]
+}
+
+func (entry listedEntry) isDeleteMarker() bool { return entry.XMLName.Local == "DeleteMarker" }
+
+// newHistory takes the entries of a key, the newest first.
+func newHistory(entries []listedEntry) (versions history) {
+	for _, entry := range slices.Backward(entries) {
+		listed := version{
+			key: entry.Key, id: entry.VersionID, isDeleteMarker: entry.isDeleteMarker(), unixSeconds: entry.LastModified.Unix(),
+		}
+		if !listed.isDeleteMarker {
+			listed.etag, listed.size = trimETag(entry.ETag), entry.Size
+		}
+		versions = append(versions, listed)
+	}
+	return versions
+}
+
+// sortEntries returns the entries of a source's key, the newest first. It keeps the listed order where it can, because
+// S3 dates a version by the start of its upload. But versitygw lists the delete markers of a page before its versions,
+// and SeaweedFS lists the null version last, so those two kinds are positioned by their dates.
+func sortEntries(entries []listedEntry) ([]listedEntry, error) {
+	if len(entries) <= 1 {
+		return entries, nil
+	}
+	var latest, others []listedEntry
+	isListed := map[metadata.VersionID]bool{}
+	for _, entry := range entries {
+		if isListed[entry.VersionID] {
+			return nil, errDifferent.Errorf("the source lists version %s twice", entry.VersionID)
+		}
+		isListed[entry.VersionID] = true
+		if entry.IsLatest {
+			latest = insertEntry(latest, entry)
+		} else {
+			others = insertEntry(others, entry)
+		}
+	}
+	// SeaweedFS also sets IsLatest for a null version from before the versioning.
+	if len(latest) == 2 && latest[1].VersionID == metadata.NullVersion {
+		latest, others = latest[:1], insertEntry(others, latest[1])
+	}
+	if len(latest) != 1 {
+		return nil, errDifferent.Errorf("the source lists %d versions with IsLatest, expected 1", len(latest))
+	}
+	return append(latest, others...), nil
+}
+
+// insertEntry adds the next entry of a listing to sorted, which has the newest first.
+func insertEntry(sorted []listedEntry, entry listedEntry) []listedEntry {
+	index := len(sorted)
+	for index > 0 && entry.LastModified.After(sorted[index-1].LastModified) &&
+		(entry.VersionID == metadata.NullVersion || sorted[index-1].isDeleteMarker()) {
+		index--
+	}
+	return slices.Insert(sorted, index, entry)
+}

@@ -1,0 +1,218 @@
+package importer
+
+import (
+	"cmp"
+	"context"
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"iter"
+	"maps"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"restripe/internal/metadata"
+)
+
+// listedEntry is an element of a listing: Contents, Version or DeleteMarker.
+type listedEntry struct {
+	XMLName      xml.Name
+	Key, ETag    string
+	VersionID    metadata.VersionID `xml:"VersionId"`
+	IsLatest     bool
+	LastModified time.Time
+	Size         int64
+}
+
+// listingPage is a response to ListObjectsV2 or ListObjectVersions.
+type listingPage struct {
+	IsTruncated                          bool
+	EncodingType                         string
+	NextContinuationToken, NextKeyMarker string
+	NextVersionIDMarker                  string `xml:"NextVersionIdMarker"`
+	// Elements also receives the elements that are no entries.
+	Elements []listedEntry `xml:",any"`
+
+	entriesByKey map[string][]listedEntry
+}
+
+// listingQuery selects the keys with prefix: all their versions, or those that ListObjectsV2 returns.
+type listingQuery struct {
+	prefix      string
+	hasVersions bool
+}
+
+// decodeEntries sets entriesByKey, and decodes NextKeyMarker.
+func (page *listingPage) decodeEntries() (err error) {
+	decodeKey := func(key string) (string, error) {
+		if page.EncodingType == "url" {
+			return url.QueryUnescape(key)
+		}
+		return key, nil
+	}
+	page.entriesByKey = map[string][]listedEntry{}
+	for _, entry := range page.Elements {
+		if !slices.Contains([]string{"Contents", "Version", "DeleteMarker"}, entry.XMLName.Local) {
+			continue
+		}
+		if entry.Key, err = decodeKey(entry.Key); err != nil {
+			return err
+		}
+		entry.VersionID = cmp.Or(entry.VersionID, metadata.NullVersion)
+		page.entriesByKey[entry.Key] = append(page.entriesByKey[entry.Key], entry)
+	}
+	page.NextKeyMarker, err = decodeKey(page.NextKeyMarker)
+	return err
+}
+
+// fetchPage returns the page after previous, which is the zero value for the first one.
+func (b *bucket) fetchPage(ctx context.Context, query listingQuery, previous listingPage) (page listingPage, err error) {
+	read := request{method: http.MethodGet, query: url.Values{"encoding-type": {"url"}, "prefix": {query.prefix}}}
+	rootName, cursor := "ListBucket", map[string]string{"list-type": "2", "continuation-token": previous.NextContinuationToken}
+	if query.hasVersions {
+		read.query.Set("versions", "")
+		rootName = "Versions"
+		cursor = map[string]string{"key-marker": previous.NextKeyMarker, "version-id-marker": previous.NextVersionIDMarker}
+	}
+	for name, value := range cursor {
+		if value != "" {
+			read.query.Set(name, value)
+		}
+	}
+	if err := b.fetchDocument(ctx, read, rootName, &page); err != nil {
+		return page, err
+	}
+	if err := page.decodeEntries(); err != nil {
+		return page, err
+	}
+	if page.IsTruncated && (page.getCursor() == listingPage{}.getCursor() || page.getCursor() == previous.getCursor()) {
+		return page, errors.New("a truncated page has no new marker or continuation token")
+	}
+	return page, nil
+}
+
+func (page listingPage) getCursor() [3]string {
+	return [3]string{page.NextContinuationToken, page.NextKeyMarker, page.NextVersionIDMarker}
+}
+
+// listedKey has the entries of one key in the order of the responses.
+type listedKey struct {
+	key     string
+	entries []listedEntry
+	// isAtPageBoundary means that the entries may come from several states of the key, or lack some: stores differ in
+	// where they continue after a version-id-marker that has been deleted.
+	isAtPageBoundary bool
+}
+
+// listKeys yields the keys of each page in ascending order. A key is complete once a later page has other keys only.
+func (b *bucket) listKeys(ctx context.Context, query listingQuery) iter.Seq2[listedKey, error] {
+	return func(yield func(listedKey, error) bool) {
+		var previous listingPage
+		pending := map[string]listedKey{}
+		for {
+			var page listingPage
+			err := retryTransientErrors(ctx, func() (err error) {
+				page, err = b.fetchPage(ctx, query, previous)
+				return err
+			})
+			if err != nil {
+				yield(listedKey{}, fmt.Errorf("list bucket %q at %s: %w", b.name, b.core.EndpointURL().Host, err))
+				return
+			}
+			for key, entries := range page.entriesByKey {
+				earlier := pending[key].entries
+				// MinIO appends text of its own to the marker.
+				isAtBoundary := earlier != nil || page.IsTruncated && strings.HasPrefix(page.NextKeyMarker, key)
+				pending[key] = listedKey{key, append(earlier, entries...), isAtBoundary}
+			}
+			for _, key := range slices.Sorted(maps.Keys(pending)) {
+				mayContinue := page.IsTruncated && (len(page.entriesByKey) == 0 || page.entriesByKey[key] != nil)
+				if mayContinue {
+					continue
+				}
+				if !yield(pending[key], nil) {
+					return
+				}
+				delete(pending, key)
+			}
+			if !page.IsTruncated {
+				return
+			}
+			previous = page
+		}
+	}
+}
+
+// historyLister yields the keys with prefix. An error without a history ends the listing. One with a history concerns
+// only its key.
+type historyLister func(ctx context.Context, prefix string) iter.Seq2[history, error]
+
+// listAllVersions is a historyLister. The store of a source without versioning may lack ListObjectVersions.
+func (b *bucket) listAllVersions(ctx context.Context, prefix string) iter.Seq2[history, error] {
+	return b.listHistories(ctx, listingQuery{prefix, b.isTarget || b.configuration.versioning != ""})
+}
+
+// listCurrentVersions is a historyLister. Its versions have no IDs.
+func (b *bucket) listCurrentVersions(ctx context.Context, prefix string) iter.Seq2[history, error] {
+	return b.listHistories(ctx, listingQuery{prefix: prefix})
+}
+
+func (b *bucket) listHistories(ctx context.Context, query listingQuery) iter.Seq2[history, error] {
+	return func(yield func(history, error) bool) {
+		for listed, err := range b.listKeys(ctx, query) {
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			entries := listed.entries
+			if query.hasVersions && !b.isTarget {
+				if entries, err = b.resolveEntries(ctx, listed); err != nil {
+					entries = listed.entries
+				}
+			}
+			if len(entries) > 0 && !yield(newHistory(entries), err) {
+				return
+			}
+		}
+	}
+}
+
+// resolveEntries returns the entries of one state of a source's key, the newest first.
+func (b *bucket) resolveEntries(ctx context.Context, listed listedKey) ([]listedEntry, error) {
+	for attemptCount := 0; listed.isAtPageBoundary; attemptCount++ {
+		if attemptCount == maxAttempts {
+			return nil, errDifferent.Errorf("the source's versions changed during each of %d listings", maxAttempts)
+		}
+		repeated, err := b.fetchKey(ctx, listed.key)
+		if err != nil {
+			return nil, err
+		}
+		isUnchanged := slices.Equal(newHistory(repeated.entries), newHistory(listed.entries))
+		listed = listedKey{listed.key, repeated.entries, repeated.isAtPageBoundary && !isUnchanged}
+	}
+	return sortEntries(listed.entries)
+}
+
+// fetchHistory lists one key by itself.
+func (b *bucket) fetchHistory(ctx context.Context, key string) (history, error) {
+	listed, err := b.fetchKey(ctx, key)
+	if err == nil && !b.isTarget {
+		listed.entries, err = b.resolveEntries(ctx, listed)
+	}
+	return newHistory(listed.entries), err
+}
+
+func (b *bucket) fetchKey(ctx context.Context, key string) (listedKey, error) {
+	for listed, err := range b.listKeys(ctx, listingQuery{key, true}) {
+		if err != nil || listed.key == key {
+			return listed, err
+		}
+		if b.isTarget {
+			break
+		}
+	}
+	return listedKey{key: key}, nil
+}

@@ -1,0 +1,125 @@
+package importer
+
+import (
+	"cmp"
+	"context"
+	"iter"
+	"maps"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// keyPair has the versions of key in both buckets, of which one may have none.
+type keyPair struct {
+	key            string
+	source, target history
+	// listingErr is why source is unreliable, or nil.
+	listingErr error
+}
+
+type keyVisitor func(context.Context, keyPair) error
+
+var errOmittedKey = errDifferent.Errorf("the source's listing of versions omits this key, and may omit deleted keys too: " +
+	"cover it and its neighbours with a longer --prefix")
+
+// visitAllKeys visits each key of either bucket. The ListObjectVersions of SeaweedFS omits keys at page boundaries, so
+// a key that only the target or the source's ListObjectsV2 has is listed again by itself.
+func (run *importer) visitAllKeys(ctx context.Context, visit keyVisitor) error {
+	if run.source.configuration.versioning == "" {
+		return run.visitListings(ctx, run.source.listAllVersions, run.target.listAllVersions, visit)
+	}
+	err := run.visitListings(ctx, run.source.listAllVersions, run.target.listAllVersions,
+		func(ctx context.Context, pair keyPair) error {
+			if pair.source != nil {
+				return visit(ctx, pair)
+			}
+			if pair.source, pair.listingErr = run.source.fetchHistory(ctx, pair.key); pair.listingErr != nil {
+				return pair.listingErr
+			}
+			return run.visitUnlistedKey(ctx, pair, visit)
+		})
+	if err != nil {
+		return err
+	}
+	return run.visitListings(ctx, run.source.listCurrentVersions, run.target.listCurrentVersions,
+		func(ctx context.Context, pair keyPair) error {
+			_, hasFailed := run.failedKeys.Load(pair.key)
+			if hasFailed || pair.source == nil || pair.source.getLatest().etag == pair.target.getLatest().etag {
+				return nil
+			}
+			pair, err := run.fetchPair(ctx, pair.key)
+			if err != nil || pair.source.getLatest() == pair.target.getLatest() {
+				return err
+			}
+			return run.visitUnlistedKey(ctx, pair, visit)
+		})
+}
+
+func (run *importer) fetchPair(ctx context.Context, key string) (pair keyPair, err error) {
+	pair.key = key
+	if pair.source, err = run.source.fetchHistory(ctx, key); err != nil {
+		return pair, err
+	}
+	pair.target, err = run.target.fetchHistory(ctx, key)
+	return pair, err
+}
+
+// visitUnlistedKey visits a key whose latest version, if any, the source's listing of versions lacked.
+func (run *importer) visitUnlistedKey(ctx context.Context, pair keyPair, visit keyVisitor) error {
+	if err := visit(ctx, pair); err != nil {
+		return err
+	}
+	if pair.source != nil && pair.source.getLatest().unixSeconds < run.startedAt.Unix() {
+		return errOmittedKey
+	}
+	return nil
+}
+
+// visitListings visits the keys of two listings concurrently, and records the outcomes.
+func (run *importer) visitListings(ctx context.Context, listSource, listTarget historyLister, visit keyVisitor) error {
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.SetLimit(run.options.Concurrency)
+	prefix := run.options.Prefix
+	err := mergeListings(listSource(ctx, prefix), listTarget(ctx, prefix), func(pair keyPair) {
+		run.updateReport(func(report *Report) { report.ListedKey = pair.key })
+		tasks.Go(func() error {
+			keyErr := pair.listingErr
+			if keyErr == nil {
+				keyErr = visit(ctx, pair)
+			}
+			return run.recordOutcome(ctx, pair.key, keyErr)
+		})
+	})
+	return cmp.Or(tasks.Wait(), err)
+}
+
+// mergeListings visits each key of either listing. Only targets must ascend: a key that it has and sources skips
+// stays in memory until sources has yielded it or has ended.
+func mergeListings(sources, targets iter.Seq2[history, error], visit func(keyPair)) error {
+	nextTarget, stop := iter.Pull2(targets)
+	defer stop()
+	unmatched := map[string]history{}
+	target, targetErr, _ := nextTarget()
+	for source, err := range sources {
+		if source == nil {
+			return err
+		}
+		key := source[0].key
+		for ; target != nil && target[0].key <= key; target, targetErr, _ = nextTarget() {
+			unmatched[target[0].key] = target
+		}
+		if targetErr != nil {
+			return targetErr
+		}
+		visit(keyPair{key, source, unmatched[key], err})
+		delete(unmatched, key)
+	}
+	for _, key := range slices.Sorted(maps.Keys(unmatched)) {
+		visit(keyPair{key: key, target: unmatched[key]})
+	}
+	for ; target != nil; target, targetErr, _ = nextTarget() {
+		visit(keyPair{key: target[0].key, target: target})
+	}
+	return targetErr
+}

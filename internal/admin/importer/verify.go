@@ -1,0 +1,103 @@
+package importer
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"net/http"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// splitVersions separates the versions that other also has from the rest.
+func splitVersions(versions, other history) (common, rest history) {
+	isInOther := make(map[version]bool, len(other))
+	for _, listed := range other {
+		isInOther[listed] = true
+	}
+	for _, listed := range versions {
+		if isInOther[listed] {
+			common = append(common, listed)
+		} else {
+			rest = append(rest, listed)
+		}
+	}
+	return common, rest
+}
+
+// verifyKey compares what a client gets from each store, and does not use planKey. The order of a source's history is
+// partly inferred, so the current versions are also compared by reads that name no version.
+func (run *importer) verifyKey(ctx context.Context, pair keyPair) error {
+	source, target := pair.source, pair.target
+	common, missing := splitVersions(source, target)
+	_, extra := splitVersions(target, source)
+	run.updateReport(func(report *Report) {
+		report.PresentVersionCount += int64(len(common))
+		report.ExtraVersionCount += int64(len(extra))
+	})
+	for _, listed := range common {
+		if err := retryTransientErrors(ctx, func() error { return run.compareVersion(ctx, listed) }); err != nil {
+			return fmt.Errorf("version %s: %w", listed.id, err)
+		}
+		run.updateReport(func(report *Report) { report.ComparedVersionCount++ })
+	}
+	switch {
+	case len(missing) > 0:
+		return errDifferent.Errorf("the target lacks version %s, or has it with another time, size or ETag", missing[0].id)
+	case len(extra) > 0:
+		return errDifferent.Errorf("the source lacks %d of the target's %d versions, the newest of which is %s",
+			len(extra), len(target), extra.getLatest().id)
+	case !slices.Equal(source, target):
+		return errDifferent.Errorf("the versions are in another order: the latest is %s in the source, and %s in the target",
+			source.getLatest().id, target.getLatest().id)
+	}
+	return retryTransientErrors(ctx, func() error { return run.compareCurrentVersions(ctx, pair.key) })
+}
+
+// compareCurrentVersions compares the responses to a HEAD without a version ID.
+func (run *importer) compareCurrentVersions(ctx context.Context, key string) error {
+	var headers [2]http.Header
+	for index, side := range [2]*bucket{run.source, run.target} {
+		var err error
+		headers[index], err = side.sendRequest(ctx, request{method: http.MethodHead, key: key})
+		if err != nil && getStatus(err) != http.StatusNotFound {
+			return err
+		}
+	}
+	if expected, actual := trimETag(headers[0].Get("ETag")), trimETag(headers[1].Get("ETag")); expected != actual {
+		return newDifferenceError("the ETag of the current version", expected, actual)
+	}
+	if expected, actual := headers[0].Get(versionIDHeader), headers[1].Get(versionIDHeader); expected != "" &&
+		actual != "" && expected != actual {
+		return newDifferenceError("the current version", expected, actual)
+	}
+	return nil
+}
+
+// compareVersion reads a version from both buckets. Its listings are equal.
+func (run *importer) compareVersion(ctx context.Context, listed version) error {
+	if listed.isDeleteMarker {
+		return nil
+	}
+	var fetched [2]attributes
+	var digests [2][]byte
+	reads, ctx := errgroup.WithContext(ctx)
+	for index, side := range [2]*bucket{run.source, run.target} {
+		reads.Go(func() (err error) {
+			if fetched[index], err = side.fetchAttributes(ctx, listed); err != nil {
+				return err
+			}
+			digests[index], err = side.hashBytes(ctx, listed, byteRange{size: listed.size}, sha256.New())
+			return err
+		})
+	}
+	if err := reads.Wait(); err != nil {
+		return err
+	}
+	if !bytes.Equal(digests[0], digests[1]) {
+		return errDifferent.Errorf("the bytes differ")
+	}
+	return fetched[0].compareCopy(fetched[1])
+}

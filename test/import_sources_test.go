@@ -1,0 +1,398 @@
+package test
+
+import (
+	"bytes"
+	"crypto/md5"
+	"crypto/sha256"
+	"encoding/base64"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/stretchr/testify/require"
+)
+
+const opaqueETag = "0123456789abcdef0123456789abcdef"
+
+func isObjectRead(request *http.Request, response *httptest.ResponseRecorder) bool {
+	return request.Method == http.MethodGet && response.Header().Get("ETag") != ""
+}
+
+func isListing(request *http.Request) bool {
+	return request.URL.Query().Has("list-type") || request.URL.Query().Has("versions")
+}
+
+func isLaterPage(request *http.Request) bool {
+	return request.URL.Query().Has("continuation-token") || request.URL.Query().Has("key-marker")
+}
+
+func formatLockDocument(mode minio.RetentionMode, dayCount int) string {
+	return fmt.Sprintf("<ObjectLockConfiguration><ObjectLockEnabled>Enabled</ObjectLockEnabled><Rule><DefaultRetention>"+
+		"<Mode>%s</Mode><Days>%d</Days></DefaultRetention></Rule></ObjectLockConfiguration>", mode, dayCount)
+}
+
+func (run mockImport) fetchHeader(key string) http.Header {
+	options := minio.GetObjectOptions{Checksum: true}
+	options.Set("Accept-Encoding", "identity")
+	body, _, header, err := run.target.GetObject(run.t.Context(), run.bucket, key, options)
+	require.NoError(run.t, err)
+	require.NoError(run.t, body.Close())
+	return header
+}
+
+// putClientVersion writes key in the target, and returns the time of the version.
+func (run mockImport) putClientVersion(key string) time.Time {
+	require.NoError(run.t, putText(run.t.Context(), run.target, run.bucket, key))
+	info, err := run.target.StatObject(run.t.Context(), run.bucket, key, minio.StatObjectOptions{})
+	require.NoError(run.t, err)
+	return info.LastModified
+}
+
+// importScenario is a subtest with a new source and target.
+type importScenario struct {
+	name, versioning string
+	run              func(*testing.T, mockImport)
+}
+
+func runImportScenarios(t *testing.T, scenarios []importScenario) {
+	fixture := startImportFixture(t)
+	for _, scenario := range scenarios {
+		t.Run(scenario.name, func(t *testing.T) { scenario.run(t, fixture.newMockImport(t, scenario.versioning)) })
+	}
+}
+
+func TestImportKeepsClientWrites(t *testing.T) {
+	runImportScenarios(t, []importScenario{
+		{"write in the same second", "", func(t *testing.T, run mockImport) {
+			run.addVersion("imported", "first")
+			run.requireSuccess()
+			run.now = run.putClientVersion("key")
+			run.addVersion("key", "older")
+			expected := run.fetchTarget()
+			run.requireFailure("not recorded as imported")
+			require.Equal(t, expected, run.fetchTarget())
+		}},
+		{"copy of an imported version onto itself", "", func(t *testing.T, run mockImport) {
+			run.addVersion("key", "first")
+			run.requireSuccess()
+			require.NoError(t, keepError(run.target.Client.CopyObject(t.Context(),
+				minio.CopyDestOptions{Bucket: run.bucket, Object: "key", ReplaceMetadata: true, UserMetadata: map[string]string{"a": "b"}},
+				minio.CopySrcOptions{Bucket: run.bucket, Object: "key"})))
+			run.now = time.Now().Add(time.Minute)
+			run.addVersion("key", "second")
+			run.requireFailure("not recorded as imported")
+			require.Equal(t, "b", run.fetchHeader("key").Get("X-Amz-Meta-A"))
+		}},
+		{"noncurrent null version", "", func(t *testing.T, run mockImport) {
+			run.requireSuccess()
+			run.putClientVersion("key")
+			require.NoError(t, run.target.EnableVersioning(t.Context(), run.bucket))
+			run.now = run.putClientVersion("key").Add(time.Minute)
+			run.addVersion("key", "later")
+			run.versioning = minio.Enabled
+			expected := run.fetchTarget()
+			run.requireFailure("not recorded as imported")
+			require.Equal(t, expected, run.fetchTarget())
+		}},
+		{"source with a clock that is ahead", minio.Enabled, func(t *testing.T, run mockImport) {
+			run.requireSuccess()
+			run.intercept = func(_ *http.Request, response *httptest.ResponseRecorder) {
+				response.Header().Set("Date", time.Now().Add(5*time.Minute).UTC().Format(http.TimeFormat))
+			}
+			run.now = run.putClientVersion("key").Add(4 * time.Minute)
+			run.addVersion("key", "a minute older")
+			run.requireFailure("already has a newer one")
+			require.Len(t, run.fetchTarget()["key"], 1)
+		}},
+		{"no client, and an overwrite in the same second", "", func(_ *testing.T, run mockImport) {
+			for _, parts := range [][]string{{"first"}, {strings.Repeat("a", minPartSize), "second"}, {"third"}} {
+				run.now = run.addVersion("key", parts...).modifiedAt
+				run.requireExactCopy()
+			}
+		}},
+	})
+}
+
+func TestImportReadsListingsOfOtherStores(t *testing.T) {
+	checkOrder := func(order listingOrder) func(*testing.T, mockImport) {
+		return func(t *testing.T, run mockImport) {
+			run.order = order
+			for _, key := range []string{"db/full", "db.json", "dc"} {
+				run.addVersion(key, "before versioning")
+			}
+			run.requireExactCopy()
+			run.versioning = minio.Enabled
+			run.addVersion("new", "first")
+			for _, key := range []string{"db/full", "dc", "new"} {
+				run.addVersion(key)
+				run.addVersion(key, "written again")
+			}
+			run.addVersion("dc")
+			run.addVersion("index", "named")
+			run.requireExactCopy()
+			run.versioning = minio.Suspended
+			require.NoError(t, run.target.SuspendVersioning(t.Context(), run.bucket))
+			run.addVersion("index", "null")
+			run.requireExactCopy()
+		}
+	}
+	runImportScenarios(t, []importScenario{
+		{"order of versitygw", "", checkOrder(versitygwOrder)},
+		{"order of SeaweedFS", "", checkOrder(seaweedOrder)},
+		{"noncurrent null version", "", func(_ *testing.T, run mockImport) {
+			run.addVersion("key", "null")
+			run.versioning = minio.Enabled
+			run.addVersion("key", "named")
+			run.requireExactCopy()
+		}},
+		{"deleted key that ListObjectsV2 still has", minio.Enabled, func(_ *testing.T, run mockImport) {
+			run.addVersion("key", "content")
+			run.documents["list-type"] = run.formatListing(nil)
+			run.addVersion("key")
+			run.requireExactCopy()
+		}},
+		{"pages that are no listing", "", func(_ *testing.T, run mockImport) {
+			run.pageSize = 1
+			run.addVersion("a", "a")
+			run.addVersion("b", "b")
+			pages := []string{
+				"<Error><Code>InternalError</Code></Error>", "<html></html>",
+				"<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>",
+			}
+			run.intercept = func(request *http.Request, response *httptest.ResponseRecorder) {
+				if isLaterPage(request) && len(pages) > 0 {
+					response.Body.Reset()
+					response.Body.WriteString(pages[0])
+					pages = pages[1:]
+				}
+			}
+			run.requireExactCopy()
+		}},
+		{"version deleted at a page boundary", minio.Enabled, func(_ *testing.T, run mockImport) {
+			run.pageSize = 2
+			run.addVersion("key", "oldest")
+			last := run.addVersion("key", "last of the first page")
+			run.addVersion("key", "newest")
+			run.addVersion("later", "later")
+			run.intercept = func(request *http.Request, _ *httptest.ResponseRecorder) {
+				if isListing(request) {
+					run.removeVersion("key", last.id)
+				}
+			}
+			run.requireExactCopy()
+		}},
+		{"archived objects", "", func(t *testing.T, run mockImport) {
+			const archivedCount = 150
+			for index := range archivedCount {
+				run.addVersion(fmt.Sprintf("archived/%03d", index), "archived")
+			}
+			run.addVersion("readable", "readable")
+			run.intercept = func(request *http.Request, response *httptest.ResponseRecorder) {
+				if isObjectRead(request, response) && strings.Contains(request.URL.Path, "archived") {
+					replaceWithError(response, http.StatusForbidden, "InvalidObjectState")
+				}
+			}
+			outcome := run.requireFailure("InvalidObjectState")
+			require.EqualValues(t, 1, outcome.CopiedVersionCount)
+			for index := range archivedCount {
+				require.Contains(t, outcome.output, fmt.Sprintf("archived/%03d", index))
+			}
+		}},
+	})
+}
+
+func TestImportVerificationFindsDifferences(t *testing.T) {
+	runImportScenarios(t, []importScenario{
+		{"latest version removed from the source", minio.Enabled, func(t *testing.T, run mockImport) {
+			run.addVersion("undeleted", "first")
+			marker := run.addVersion("undeleted")
+			run.requireExactCopy()
+			run.removeVersion("undeleted", marker.id)
+			run.requireFailure("the latest version is")
+			run.requireFailure(marker.id, "--verify")
+			require.NoError(t, run.target.RemoveObject(t.Context(), run.bucket, "undeleted",
+				minio.RemoveObjectOptions{VersionID: marker.id}))
+			run.requireExactCopy()
+		}},
+		{"key deleted from an unversioned source", "", func(_ *testing.T, run mockImport) {
+			run.addVersion("deleted", "first")
+			run.addVersion("kept", "first")
+			run.requireExactCopy()
+			run.addVersion("deleted")
+			run.requireFailure(`"deleted"`, "--verify")
+		}},
+		{"listing that contradicts a read", minio.Enabled, func(_ *testing.T, run mockImport) {
+			older := run.addVersion("key", "older")
+			run.addVersion("key", "newer")
+			run.intercept = func(request *http.Request, response *httptest.ResponseRecorder) {
+				if request.Method == http.MethodHead && !request.URL.Query().Has("versionId") {
+					response.Header().Set("ETag", older.etag)
+				}
+			}
+			run.requireFailure("the target bucket", "--verify")
+			run.requireSuccess()
+			run.requireFailure("the ETag of the current version", "--verify")
+		}},
+		{"key that the listing of versions omits", minio.Enabled, func(t *testing.T, run mockImport) {
+			run.intercept = func(request *http.Request, response *httptest.ResponseRecorder) {
+				if query := request.URL.Query(); query.Has("versions") && query.Get("prefix") == "" {
+					response.Body = bytes.NewBufferString("<ListVersionsResult></ListVersionsResult>")
+				}
+			}
+			run.requireSuccess()
+			for _, parts := range [][]string{{"first"}, nil} {
+				run.addVersion("key", parts...)
+				run.requireFailure("the target lacks version", "--verify")
+				run.requireFailure("omits this key")
+				require.Equal(t, run.observeHistories(), run.fetchTarget())
+				run.requireFailure("omits this key", "--verify")
+				run.requireSuccess("--verify", "--prefix", "k")
+			}
+		}},
+	})
+}
+
+func TestImportChecksBytesBeforeCommit(t *testing.T) {
+	largePart := strings.Repeat("a", minPartSize)
+	runImportScenarios(t, []importScenario{
+		{"throttled request for the size of a part", "", func(t *testing.T, run mockImport) {
+			run.addVersion("damaged", largePart, "last").parts[1] = []byte("lost")
+			run.addVersion("intact", largePart, "last")
+			isThrottled := map[string]bool{}
+			run.intercept = func(request *http.Request, response *httptest.ResponseRecorder) {
+				if request.URL.Query().Has("partNumber") && !isThrottled[request.URL.Path] {
+					isThrottled[request.URL.Path] = true
+					replaceWithError(response, http.StatusServiceUnavailable, "SlowDown")
+				}
+			}
+			run.requireFailure("do not match their ETag")
+			require.NotContains(t, run.fetchTarget(), "damaged")
+			info, err := run.target.StatObject(t.Context(), run.bucket, "intact", minio.StatObjectOptions{PartNumber: 2})
+			require.NoError(t, err)
+			require.EqualValues(t, len("last"), info.Size)
+		}},
+		{"damaged read without a digest", "", func(t *testing.T, run mockImport) {
+			run.addVersion("single", "content").etag = "opaque"
+			run.addVersion("multipart", largePart, "last").etag = "opaque-2"
+			isDamaged := map[string]bool{}
+			run.intercept = func(request *http.Request, response *httptest.ResponseRecorder) {
+				if isObjectRead(request, response) && !isDamaged[request.URL.Path] {
+					isDamaged[request.URL.Path] = true
+					response.Body.Bytes()[0] ^= 1
+				}
+			}
+			run.requireFailure("an earlier read")
+			require.NotContains(t, run.fetchTarget(), "single")
+			run.requireExactCopy()
+		}},
+	})
+}
+
+func TestImportKeepsProtection(t *testing.T) {
+	runImportScenarios(t, []importScenario{
+		{"default encryption", "", func(t *testing.T, run mockImport) {
+			run.documents["encryption"] = "<ServerSideEncryptionConfiguration><Rule><ApplyServerSideEncryptionByDefault>" +
+				"<SSEAlgorithm>AES256</SSEAlgorithm></ApplyServerSideEncryptionByDefault></Rule></ServerSideEncryptionConfiguration>"
+			run.requireExactCopy()
+			run.putClientVersion("key")
+			require.Equal(t, "AES256", describeEncryption(run.fetchHeader("key")))
+			require.NoError(t, run.target.RemoveBucketEncryption(t.Context(), run.bucket))
+			run.requireFailure("default encryption is", "--verify")
+		}},
+		{"later versioning and default retention", minio.Suspended, func(t *testing.T, run mockImport) {
+			run.requireExactCopy()
+			run.versioning = minio.Enabled
+			run.requireFailure("versioning is", "--verify")
+			run.requireExactCopy()
+			run.documents["object-lock"] = formatLockDocument(minio.Governance, 1)
+			run.requireExactCopy()
+			run.documents["object-lock"] = formatLockDocument(minio.Compliance, 365)
+			run.requireFailure("default retention is", "--verify")
+			run.requireExactCopy()
+			// Neither a weaker default nor one that is stronger in only one respect replaces the target's.
+			run.documents["object-lock"] = formatLockDocument(minio.Governance, 1)
+			run.requireSuccess()
+			run.documents["object-lock"] = formatLockDocument(minio.Governance, 400)
+			run.requireFailure("default retention is")
+			_, mode, dayCount, _, err := run.target.GetObjectLockConfig(t.Context(), run.bucket)
+			require.NoError(t, err)
+			require.Equal(t, []any{minio.Compliance, uint(365)}, []any{*mode, *dayCount})
+		}},
+		{"later locks of a version", minio.Enabled, func(t *testing.T, run mockImport) {
+			setRetention := func(mode minio.RetentionMode, rest time.Duration) {
+				run.documents["retention"] = fmt.Sprintf("<Retention><Mode>%s</Mode><RetainUntilDate>%s</RetainUntilDate></Retention>",
+					mode, time.Now().Add(rest).UTC().Format(time.RFC3339))
+			}
+			run.documents["object-lock"] = formatLockDocument(minio.Governance, 1)
+			run.addVersion("key", "content")
+			setRetention(minio.Governance, 55*time.Second)
+			run.requireExactCopy()
+			require.Equal(t, "GOVERNANCE", run.fetchHeader("key").Get("X-Amz-Object-Lock-Mode"))
+			setRetention(minio.Governance, time.Hour)
+			run.requireFailure("Retain-Until-Date", "--verify")
+			run.requireExactCopy()
+			setRetention(minio.Compliance, 2*time.Hour)
+			run.documents["legal-hold"] = "<LegalHold><Status>ON</Status></LegalHold>"
+			run.requireExactCopy()
+			delete(run.documents, "legal-hold")
+			run.requireSuccess()
+			run.requireFailure("Legal-Hold", "--verify")
+		}},
+	})
+}
+
+func TestImportKeepsAttributes(t *testing.T) {
+	checkCopiedETag := func(t *testing.T, run mockImport) {
+		require.NoError(t, copyText(t.Context(), run.target, run.bucket, run.bucket))
+		require.Equal(t, fmt.Sprintf(`"%x"`, md5.Sum([]byte("content"))), run.fetchHeader("copy").Get("ETag"))
+	}
+	runImportScenarios(t, []importScenario{
+		{"SSE-KMS", "", func(t *testing.T, run mockImport) {
+			added := run.addVersion("key", "content")
+			added.etag = opaqueETag
+			added.header.Set(algorithmHeader, "aws:kms")
+			run.requireExactCopy()
+			require.Equal(t, "aws:kms default", describeEncryption(run.fetchHeader("key")))
+			checkCopiedETag(t, run)
+		}},
+		{"opaque ETag", "", func(t *testing.T, run mockImport) {
+			run.addVersion("key", "content").etag = opaqueETag
+			run.requireSuccess("--opaque-etags")
+			checkCopiedETag(t, run)
+		}},
+		{"store that ignores the parameter tagging", "", func(_ *testing.T, run mockImport) {
+			delete(run.documents, "tagging")
+			run.addVersion("key", "content")
+			run.requireExactCopy()
+		}},
+		{"non-ASCII spaces", "", func(t *testing.T, run mockImport) {
+			header := run.addVersion("key", "content").header
+			header.Set("Content-Disposition", "attachment; filename=\"9.41\u202fAM\u3000.png\"")
+			header.Set("X-Amz-Meta-Name", "a\u00a0 b")
+			run.requireExactCopy()
+			require.Subset(t, run.fetchHeader("key"), header)
+		}},
+		{"aws-chunked", "", func(t *testing.T, run mockImport) {
+			run.addVersion("key", "content").header.Set("Content-Encoding", "br,aws-chunked")
+			run.addVersion("plain", "content").header.Set("Content-Encoding", "aws-chunked")
+			run.requireExactCopy()
+			require.Equal(t, "br", run.fetchHeader("key").Get("Content-Encoding"))
+		}},
+		{"additional checksums", "", func(t *testing.T, run mockImport) {
+			const name = "X-Amz-Checksum-Sha256"
+			largePart := strings.Repeat("a", minPartSize)
+			first, last := sha256.Sum256([]byte(largePart)), sha256.Sum256([]byte("last"))
+			composite := sha256.Sum256(append(first[:], last[:]...))
+			run.addVersion("single", "last").header.Set(name, base64.StdEncoding.EncodeToString(last[:]))
+			run.addVersion("multipart", largePart, "last").header.Set(name, base64.StdEncoding.EncodeToString(composite[:])+"-2")
+			run.requireExactCopy()
+			for key, history := range run.histories {
+				require.Equal(t, history[0].header.Get(name), run.fetchHeader(key).Get(name), key)
+			}
+		}},
+	})
+}
