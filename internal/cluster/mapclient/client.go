@@ -54,7 +54,8 @@ type Publication struct {
 type Client struct {
 	RPC    *rpc.Client
 	Router *routing.Router
-	// CheckRestoreEpoch, if set before the first call, can refuse each answer of the root.
+	// CheckRestoreEpoch, if set before the first call, can refuse each answer of the root. It replaces the Router's pin
+	// in the calls that fetch the map.
 	CheckRestoreEpoch func(cached *cluster.Map, epoch volumemeta.RestoreEpoch) error
 
 	seeds             []topology.Peer
@@ -163,6 +164,9 @@ func (client *Client) fetchMap(ctx context.Context, method tablet.Method[uint64,
 func (client *Client) fetchChanges(
 	ctx context.Context, method tablet.Method[uint64, cluster.Delta], base *cluster.Map,
 ) (*cluster.Map, error) {
+	if client.CheckRestoreEpoch != nil {
+		ctx = routing.WithAnyRestoreEpoch(ctx)
+	}
 	delta, err := method.Call(ctx, client.Router, metadata.RootTablet, base.Version)
 	if ctx.Err() == nil {
 		client.isRootUnavailable.Store(errors.Is(err, errkind.Unavailable))

@@ -25,11 +25,13 @@ const (
 )
 
 // ClassifyError gives errkind.Unavailable to the transient failures that have no kind or an internal one, so
-// that the S3 client retries them: an expired context, a commit whose outcome is unknown, a lost leadership.
+// that the S3 client retries them: an expired context, a commit whose outcome is unknown, a lost leadership, a
+// restore that this gateway has missed.
 func ClassifyError(err error) error {
 	kind := errkind.GetKind(err)
 	isContextError := errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded)
-	if kind == "" && isContextError || kind == routing.ErrUnknownOutcome || kind == tablet.ErrLeadershipLost {
+	if kind == "" && isContextError || kind == routing.ErrUnknownOutcome || kind == tablet.ErrLeadershipLost ||
+		kind == tablet.ErrOtherRestoreEpoch {
 		return errkind.Unavailable.Errorf("%w", err)
 	}
 	return err

@@ -10,7 +10,8 @@ import (
 // attemptLifetime is the time from the start of an attempt to its deadline.
 const attemptLifetime = 10 * time.Second
 
-// newDeadline returns no deadline until a leader has reported the time.
+// newDeadline returns no deadline until a leader has reported the time. A leader that has the time commits nothing for
+// such an attempt, and reports the time in its reply.
 func (router *Router) newDeadline() wire.Deadline {
 	if !router.clock.HasTime() {
 		return 0

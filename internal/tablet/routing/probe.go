@@ -235,7 +235,7 @@ func (r *route) startProbe(p path) {
 		if state.result == resultLeader {
 			r.probeRoundTrip.AddSample(roundTrip)
 			if r.router.pinsRestoreEpoch {
-				r.router.pinnedRestoreEpoch.CompareAndSwap(nil, new(reply.RestoreEpoch))
+				r.router.PinRestoreEpoch(reply.RestoreEpoch)
 			}
 		}
 		if err == nil {

@@ -51,9 +51,9 @@ type Router struct {
 	// servers maps a topology.NodeID to its *serverState, and hedgeDelays the name of a method to its *hedgeDelay.
 	servers, hedgeDelays sync.Map
 	viewCalls            *rate.Limiter
-	// pinnedRestoreEpoch is nil unless pinsRestoreEpoch is set and a leader has answered a probe.
-	pinnedRestoreEpoch atomic.Pointer[uint32]
-	pinsRestoreEpoch   bool
+	// pinnedRestoreEpoch is nil until PinRestoreEpoch has been called.
+	pinnedRestoreEpoch                  atomic.Pointer[uint32]
+	pinsRestoreEpoch, pinsAtFirstAnswer bool
 }
 
 // NewRouter returns a router that starts its search for a leader at listCandidates. Candidates may
@@ -98,10 +98,8 @@ type path struct {
 func (p path) getFirstHop() topology.Peer { return cmp.Or(p.relay, p.node) }
 
 func (r *route) sendRequest(ctx context.Context, p path, request wire.CallRequest) (wire.CallReply, error) {
-	request.Format, request.Tablet, request.MinRestoreEpoch = wire.Format, r.id, r.router.minRestoreEpoch.Load()
-	if pinned := r.router.pinnedRestoreEpoch.Load(); pinned != nil {
-		request.MinRestoreEpoch, request.MaxRestoreEpoch = max(request.MinRestoreEpoch, *pinned), pinned
-	}
+	request.Format, request.Tablet = wire.Format, r.id
+	r.router.setRestoreEpochBounds(ctx, &request)
 	if p.relay != (topology.Peer{}) {
 		request.RelayTo = p.node.ID
 	}
@@ -160,7 +158,9 @@ func (r *route) callLeader(ctx context.Context, method string, body []byte) ([]b
 			mayBeApplied = mayBeApplied || mayHaveRun && !errors.Is(err, rpc.ErrNotDelivered)
 			r.suspectTarget(destination)
 		case reply.Disposition == wire.DispositionAnswered:
-			r.router.answeredRestoreEpoch.Store(reply.RestoreEpoch)
+			if err := r.router.acceptAnswer(ctx, &reply); err != nil {
+				return nil, err
+			}
 			r.router.getServer(destination.path.node.ID).recordAnswer()
 			r.noteLeaderReply(reply)
 			// An earlier attempt could still arrive, and must then find the outcome.

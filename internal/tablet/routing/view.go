@@ -112,7 +112,9 @@ func (r *route) callView(ctx context.Context, method string, body []byte) ([]byt
 	if answer == nil {
 		return response, err
 	}
-	router.answeredRestoreEpoch.Store(answer.RestoreEpoch)
+	if err := router.acceptAnswer(ctx, answer); err != nil {
+		return nil, err
+	}
 	return answer.Body, cmp.Or(router.recheckAfterRead(ctx, stepCount), answer.Error.DecodeError())
 }
 

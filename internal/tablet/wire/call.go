@@ -35,7 +35,7 @@ type CallRequest struct {
 	CallerClock WallClock `cbor:"16,keyasint,omitzero"`
 	// MinRestoreEpoch makes a host of an earlier epoch reply as one without the replica.
 	MinRestoreEpoch uint32 `cbor:"24,keyasint,omitempty"`
-	// MaxRestoreEpoch, unless it is nil, makes a replica of a later epoch refuse the Method. Probes still find its
+	// MaxRestoreEpoch, unless it is nil, makes a replica of any other epoch refuse the Method. Probes still find its
 	// leader.
 	MaxRestoreEpoch *uint32 `cbor:"25,keyasint,omitempty"`
 	// Deadline applies to this attempt only.
