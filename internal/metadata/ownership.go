@@ -106,7 +106,8 @@ func storeOwnership(
 }
 
 // removeOwnership belongs to the removal of a marker. No batch is open then, because that would block the deletion.
+// The last batch number stays as a tombstone. Without it, a late PrepareDestination would create an open marker, and a
+// late chunk would then restore deleted records and own their keys.
 func removeOwnership(transaction *tablet.Transaction, id bucketmeta.BucketID) {
-	lastBatchTable.Delete(transaction, id[:])
 	partialShareTable.Delete(transaction, id[:])
 }

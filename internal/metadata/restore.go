@@ -60,15 +60,15 @@ func restoreBatch(transaction *tablet.Transaction, id tablet.ID, batch RestoreBa
 }
 
 func handleRestore(host *tablet.Host) {
-	RestoreRecords.Handle(
+	// A large batch can be slow to arrive, and a node accepts it only during a restore.
+	RestoreRecords.HandleWithoutDeadline(
 		host,
 		func(ctx context.Context, leader *tablet.Leader, id tablet.RequestID, batch RestoreBatch) (Empty, error) {
 			if err := leader.CheckRestoreEpoch(uint32(batch.Epoch)); err != nil {
 				return Empty{}, err
 			}
-			// A large batch can be slow to arrive, and a node accepts it only during a restore.
 			return tablet.Update(
-				tablet.WithoutDeadline(ctx),
+				ctx,
 				leader,
 				id,
 				"",

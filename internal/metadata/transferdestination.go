@@ -54,11 +54,21 @@ func servePrepareDestination(
 
 func prepareMarker(transaction *tablet.Transaction, request destinationRequest) error {
 	stored, exists, err := markerTable.Get(transaction, request.Bucket[:])
+	if err != nil {
+		return err
+	}
 	next := stored
 	if !exists {
+		lastBatchVersion, err := lastBatchTable.GetVersion(transaction, request.Bucket[:])
+		if err != nil {
+			return err
+		}
+		if lastBatchVersion != 0 {
+			return errBucketDeleted
+		}
 		next.Excluded = keyspace.AllKeys
 	}
-	err = cmp.Or(err, next.limitToSlots(transaction, request.Bucket, request.InitialSlots))
+	err = next.limitToSlots(transaction, request.Bucket, request.InitialSlots)
 	switch rules := request.Configuration.Lifecycle; {
 	case !exists || request.ConfigurationEpoch > stored.ConfigurationEpoch:
 		next.installConfiguration(transaction, request.MarkerRequest)

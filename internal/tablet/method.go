@@ -148,18 +148,18 @@ func (host *Host) runHandler(ctx context.Context, leader *Leader, request wire.C
 		return wire.CallReply{Disposition: wire.DispositionExpired}
 	}
 	leader.calls.callCount.Add(1)
+	deadline, err := host.admitAttempt(leader, &request)
 	var hasOutcome atomic.Bool
 	ctx = context.WithValue(ctx, onlyCopyKey{}, request.IsOnlyCopy)
 	ctx = context.WithValue(ctx, callerClockKey{}, request.CallerClock)
-	ctx = context.WithValue(ctx, deadlineKey{}, request.Deadline)
+	ctx = context.WithValue(ctx, deadlineKey{}, deadline)
 	if caller := host.selectAuditedCaller(ctx, request); caller != nil {
 		ctx = context.WithValue(ctx, auditedCallerKey{}, caller)
 	}
 	ctx, cancel := leader.bindContext(context.WithValue(ctx, outcomeFlagKey{}, &hasOutcome))
 	defer cancel()
 	var body []byte
-	var err error
-	if host.options.CheckLeader != nil {
+	if err == nil && host.options.CheckLeader != nil {
 		err = host.options.CheckLeader(ctx, leader, request.Method)
 	}
 	if err == nil {

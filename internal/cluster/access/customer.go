@@ -81,6 +81,9 @@ func changeCustomer(transaction *tablet.Transaction, change CustomerChange) (Cus
 	if err := config.ValidateName("customer", change.Name); err != nil {
 		return Customer{}, err
 	}
+	if err := transaction.RequireUnchangedSinceCall(customerTable.NewKey([]byte(change.Name))); err != nil {
+		return Customer{}, err
+	}
 	customer, _, err := customerTable.Get(transaction, []byte(change.Name))
 	if err == nil && change.IsSuspended != nil {
 		customer, err = getCustomer(transaction, change.Name)
@@ -111,6 +114,9 @@ func (customer Customer) RequireSuspension() error {
 }
 
 func resetCustomer(transaction *tablet.Transaction, name string) (Customer, error) {
+	if err := transaction.RequireUnchangedSinceCall(customerTable.NewKey([]byte(name))); err != nil {
+		return Customer{}, err
+	}
 	customer, err := getCustomer(transaction, name)
 	if err := cmp.Or(err, customer.RequireSuspension()); err != nil {
 		return customer, err

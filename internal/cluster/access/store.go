@@ -125,6 +125,9 @@ func revokeKey(transaction *tablet.Transaction, accessKey string) (Key, error) {
 }
 
 func setGrant(transaction *tablet.Transaction, request GrantRequest) (Key, error) {
+	if err := transaction.RequireUnchangedSinceCall(keyTable.NewKey([]byte(request.AccessKey))); err != nil {
+		return Key{}, err
+	}
 	key, err := getKey(transaction, request.AccessKey)
 	if err != nil {
 		return key, err

@@ -44,7 +44,8 @@ func NewService(client *mapclient.Client, confirmLineage LineageCheck) *Service 
 // RegisterHandlers makes host serve the methods of this package.
 func (service *Service) RegisterHandlers(host *tablet.Host) {
 	sendBatchMethod.Handle(host, service.sendBatch)
-	importChunkMethod.Handle(host, service.importChunk)
+	// The keys of a batch have no owner until its chunks arrive, however slow the link is.
+	importChunkMethod.HandleWithoutDeadline(host, service.importChunk)
 	leaderterm.HandleWithState(&service.planners, host, getLoadMethod, (*planner).getLoad)
 	leaderterm.HandleWithState(&service.drivers, host, GetReport, (*driver).getReport)
 }
