@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	// reportTable is a table of the root tablet. It has the latest report of each gateway that has been added.
-	reportTable table.Table[reportID] = 0xc7 // node
+	// reportTable is a table of the root tablet. It has the latest report of each gateway that has been added, and under
+	// a longer key that of each of its former processes.
+	reportTable table.Table[addedReport] = 0xc7 // node; or node, process
 
 	reportTraffic tablet.Method[trafficReport, metadata.Empty] = "usage.ReportTraffic"
 
@@ -25,6 +26,9 @@ const (
 	maxReportRecords = 1000
 	// maxPendingRecords bounds a gateway's memory. Beyond it, requests count only for their customer.
 	maxPendingRecords = 200_000
+	// formerReportLifetime is far above the deadline of an attempt. A process that has exited makes no new attempt.
+	formerReportLifetime = time.Hour
+	maxExpiredReports    = 1000
 )
 
 // reportID makes the repetition of a report whose outcome is unknown harmless.
@@ -34,6 +38,12 @@ type reportID struct {
 	Sequence uint64 `cbor:"2,keyasint"`
 }
 
+type addedReport struct {
+	reportID
+	// ReplacedAt is zero until another process of the gateway has reported.
+	ReplacedAt time.Time `cbor:"3,keyasint,omitzero"`
+}
+
 type trafficReport struct {
 	Gateway topology.NodeID
 	ID      reportID
@@ -41,22 +51,60 @@ type trafficReport struct {
 }
 
 func serveTrafficReport(
-	ctx context.Context, leader *tablet.Leader, _ tablet.RequestID, report trafficReport,
+	ctx context.Context, leader *tablet.Leader, id tablet.RequestID, report trafficReport,
 ) (metadata.Empty, error) {
-	return metadata.Empty{}, tablet.UpdateLocally(ctx, leader, activityLockKey, report.addOnce)
+	return tablet.Update(ctx, leader, id, activityLockKey, func(transaction *tablet.Transaction) (metadata.Empty, error) {
+		return metadata.Empty{}, report.addOnce(transaction)
+	})
 }
 
 func (report trafficReport) addOnce(transaction *tablet.Transaction) error {
 	key := table.AppendInteger(nil, report.Gateway)
-	latest, _, err := reportTable.Get(transaction, key)
-	if err != nil || latest.Process == report.ID.Process && latest.Sequence >= report.ID.Sequence {
+	latest, exists, err := reportTable.Get(transaction, key)
+	if err != nil {
 		return err
+	}
+	previous, isOtherProcess := latest, exists && latest.Process != report.ID.Process
+	if isOtherProcess {
+		if previous, _, err = reportTable.Get(transaction, report.newProcessKey(report.ID.Process)); err != nil {
+			return err
+		}
+	}
+	if previous.Sequence >= report.ID.Sequence {
+		return nil
 	}
 	if err := transaction.CheckSpace(); err != nil {
 		return err
 	}
-	reportTable.Put(transaction, key, report.ID)
+	if isOtherProcess {
+		if err := report.storeFormerReport(transaction, latest); err != nil {
+			return err
+		}
+	}
+	reportTable.Put(transaction, key, addedReport{reportID: report.ID})
 	return addRecords(transaction, report.Records)
+}
+
+func (report trafficReport) newProcessKey(process uint64) []byte {
+	return table.AppendInteger(table.AppendInteger(nil, report.Gateway), process)
+}
+
+// storeFormerReport also deletes the expired ones of the gateway.
+func (report trafficReport) storeFormerReport(transaction *tablet.Transaction, former addedReport) error {
+	rows, err := reportTable.List(transaction, table.Span{Prefix: table.AppendInteger(nil, report.Gateway)},
+		maxExpiredReports)
+	if err != nil {
+		return err
+	}
+	former.ReplacedAt = transaction.GetTime()
+	for _, row := range rows {
+		if replacedAt := row.Record.ReplacedAt; !replacedAt.IsZero() &&
+			former.ReplacedAt.Sub(replacedAt) > formerReportLifetime {
+			reportTable.Delete(transaction, row.Key)
+		}
+	}
+	reportTable.Put(transaction, report.newProcessKey(former.Process), former)
+	return nil
 }
 
 // TrafficMeter counts the requests of one gateway, and reports each at most once. A crash loses those that are pending.
