@@ -32,6 +32,8 @@ type DeleteCondition struct {
 	Size    *int64 `cbor:"2,keyasint,omitempty"`
 	// ModifiedAt is compared in whole seconds.
 	ModifiedAt time.Time `cbor:"3,keyasint,omitzero"`
+	// IsTimeExact compares all digits of ModifiedAt. It requires release.Level5.
+	IsTimeExact bool `cbor:"4,keyasint,omitempty"`
 }
 
 // checkVersion names no property of version in its error, because the caller may lack the right to read it.
@@ -41,7 +43,8 @@ func (condition DeleteCondition) checkVersion(key string, version Object) error 
 		return ErrPreconditionFailed.Errorf("key %q does not have ETag %q", key, condition.IfMatch)
 	case condition.Size != nil && *condition.Size != version.Size:
 		return ErrPreconditionFailed.Errorf("key %q does not have %d bytes", key, *condition.Size)
-	case !condition.ModifiedAt.IsZero() && condition.ModifiedAt.Unix() != version.ModifiedAt.Unix():
+	case !condition.ModifiedAt.IsZero() && condition.ModifiedAt.Unix() != version.ModifiedAt.Unix(),
+		condition.IsTimeExact && !condition.ModifiedAt.Equal(version.ModifiedAt):
 		return ErrPreconditionFailed.Errorf("key %q does not have modification time %s", key, condition.ModifiedAt.UTC())
 	}
 	return nil

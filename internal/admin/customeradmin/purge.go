@@ -10,11 +10,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"restripe/internal/admin/adminconn"
+	"restripe/internal/base/release"
 	"restripe/internal/cluster/access"
 	"restripe/internal/cluster/audit"
 	"restripe/internal/gateway/object"
 	"restripe/internal/metadata"
 	"restripe/internal/metadata/bucketmeta"
+	"restripe/internal/tablet/routing"
 )
 
 const (
@@ -35,7 +37,8 @@ type PurgeReport struct {
 	LockedBuckets []LockedBucket `json:"locked_buckets"`
 }
 
-// LockedBucket has versions that Object Lock protects.
+// LockedBucket has versions that Object Lock protects. The counts include the current version of their keys, which
+// stays too, unless it is a delete marker.
 type LockedBucket struct {
 	Name         string `json:"name"`
 	VersionCount int64  `json:"version_count"`
@@ -92,14 +95,31 @@ func (run *purge) purgeBuckets(ctx context.Context) error {
 			}
 			return run.client.WaitForRestrictions(ctx)
 		}
-		tasks, ctx := errgroup.WithContext(ctx)
-		tasks.SetLimit(purgeConcurrency)
-		for _, bucket := range buckets {
-			tasks.Go(func() error { return run.purgeBucket(ctx, bucket.Name) })
-		}
-		if err := tasks.Wait(); err != nil {
+		if err := run.purgeWhileSuspended(ctx, buckets); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// purgeWhileSuspended confirms the suspension before each attempt of each call, after its deadline has been assigned.
+// So no deletion commits later than that deadline after a resumption, however long this process is paused.
+func (run *purge) purgeWhileSuspended(ctx context.Context, buckets []object.BucketInfo) error {
+	// The cancellation keeps the store from retrying the errkind.Conflict of a resumption.
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	tasks, checkedCtx := errgroup.WithContext(routing.WithAttemptCheck(ctx, func() error {
+		if err := run.requireSuspension(ctx); err != nil {
+			cancel(err)
+		}
+		return ctx.Err()
+	}))
+	tasks.SetLimit(purgeConcurrency)
+	for _, bucket := range buckets {
+		tasks.Go(func() error { return run.purgeBucket(checkedCtx, bucket.Name) })
+	}
+	if err := tasks.Wait(); err != nil {
+		return cmp.Or(context.Cause(ctx), err)
 	}
 	return nil
 }
@@ -145,9 +165,6 @@ func (run *purge) abortUploads(ctx context.Context, bucket string) error {
 		if err != nil || len(page.Entries) == 0 {
 			return err
 		}
-		if err := run.requireSuspension(ctx); err != nil {
-			return err
-		}
 		var aborts errgroup.Group
 		aborts.SetLimit(purgeConcurrency)
 		for _, entry := range page.Entries {
@@ -168,29 +185,78 @@ func (run *purge) abortUploads(ctx context.Context, bucket string) error {
 	}
 }
 
+// deleteVersions deletes the current version of a key last, and only if no older one stays. Neither a lock nor an
+// interruption can then make a deleted or overwritten version current again.
 func (run *purge) deleteVersions(ctx context.Context, bucket string) (LockedBucket, error) {
 	locked := LockedBucket{Name: bucket}
+	// deferred is the current version of the last listed key, whose older versions may continue on the next page.
+	var deferred []metadata.ListEntry
+	isKept := map[string]bool{}
 	for query := (metadata.ListQuery{Limit: purgePageSize}); ; {
 		page, err := run.store.ListVersions(ctx, bucket, query)
 		if err != nil {
 			return locked, err
 		}
-		// The check follows the listing, so a version that was written after a resumption is never deleted.
-		if err := run.requireSuspension(ctx); err != nil || len(page.Entries) == 0 {
+		if page.IsTruncated {
+			last := page.Entries[len(page.Entries)-1]
+			query.After, query.AfterVersion = last.Key, last.Version.GetPosition()
+		}
+		entries := slices.Concat(deferred, page.Entries)
+		var noncurrent, current []metadata.ListEntry
+		deferred = nil
+		for _, entry := range entries {
+			switch {
+			case !entry.Version.IsLatest:
+				noncurrent = append(noncurrent, entry)
+			case page.IsTruncated && entry.Key == query.After:
+				deferred = append(deferred, entry)
+			default:
+				current = append(current, entry)
+			}
+		}
+		if err := run.deleteEntries(ctx, noncurrent, isKept, &locked); err != nil {
 			return locked, err
 		}
-		if err := run.deleteEntries(ctx, page.Entries, &locked); err != nil || !page.IsTruncated {
+		current = slices.DeleteFunc(current, func(entry metadata.ListEntry) bool {
+			if isKept[entry.Key] && !entry.Version.IsDeleteMarker {
+				locked.addVersion(entry)
+			}
+			return isKept[entry.Key]
+		})
+		if err := run.deleteEntries(ctx, current, isKept, &locked); err != nil || !page.IsTruncated {
 			return locked, err
 		}
-		last := page.Entries[len(page.Entries)-1]
-		query.After, query.AfterVersion = last.Key, last.Version.GetPosition()
+		isKept = map[string]bool{query.After: isKept[query.After]}
 	}
 }
 
-func (run *purge) deleteEntries(ctx context.Context, entries []metadata.ListEntry, locked *LockedBucket) error {
+func (locked *LockedBucket) addVersion(entry metadata.ListEntry) {
+	locked.VersionCount++
+	locked.LogicalBytes += entry.Size
+}
+
+// newDeleteTarget selects only the listed version. A write after a resumption can reuse the version ID "null".
+func (run *purge) newDeleteTarget(entry metadata.ListEntry) metadata.DeleteTarget {
+	condition := metadata.DeleteCondition{
+		Size: &entry.Size, ModifiedAt: entry.ModifiedAt,
+		IsTimeExact: run.client.Cluster.RPC.GetCredentials().GetLevels().Active >= release.Level5,
+	}
+	if !entry.Version.IsDeleteMarker {
+		condition.IfMatch = entry.ETag
+	}
+	return metadata.DeleteTarget{Key: entry.Key, VersionID: entry.Version.ID, Condition: condition}
+}
+
+// deleteEntries sets isKept for the key of each locked version. It leaves a replaced version to the next round.
+func (run *purge) deleteEntries(
+	ctx context.Context, entries []metadata.ListEntry, isKept map[string]bool, locked *LockedBucket,
+) error {
+	if len(entries) == 0 {
+		return nil
+	}
 	targets := make([]metadata.DeleteTarget, len(entries))
 	for index, entry := range entries {
-		targets[index] = metadata.DeleteTarget{Key: entry.Key, VersionID: entry.Version.ID}
+		targets[index] = run.newDeleteTarget(entry)
 	}
 	results, err := run.store.DeleteObjects(ctx, locked.Name, targets)
 	if err != nil {
@@ -203,10 +269,10 @@ func (run *purge) deleteEntries(ctx context.Context, entries []metadata.ListEntr
 				report.DeletedVersionCount++
 				report.DeletedBytes += entry.Size
 			case errors.Is(result.Err, bucketmeta.ErrLocked):
-				locked.VersionCount++
-				locked.LogicalBytes += entry.Size
+				isKept[entry.Key] = true
+				locked.addVersion(entry)
 				locked.Example = entry.Key + ": " + result.Err.Error()
-			default:
+			case !errors.Is(result.Err, metadata.ErrPreconditionFailed):
 				err = result.Err
 			}
 		}
