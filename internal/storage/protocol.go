@@ -170,6 +170,8 @@ type PunchRequest struct {
 	RootLineage *Lineage
 	// IsPending makes the node refuse all writes to Ranges but those of new rows.
 	IsPending bool
+	// IfSignature, unless it is nil, is the signature with seed 0 that Ranges must have. It requires release.Level5.
+	IfSignature shard.Buffer `cbor:",omitempty"`
 }
 
 // DeleteRequest removes a shard file.

@@ -11,6 +11,7 @@ import (
 
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/qos"
+	"restripe/internal/base/release"
 	"restripe/internal/cluster/mapclient"
 	"restripe/internal/control/fencing"
 	"restripe/internal/control/planner"
@@ -126,17 +127,26 @@ func (verifier *Verifier) punchForeignBlocks(
 	if err != nil || len(found) == 0 {
 		return err
 	}
+	// A punch can arrive after a repair has filled these blocks, so it is conditional on their present content.
+	signatures := make([]shard.Buffer, len(found))
+	if verifier.Cluster.RPC.GetCredentials().GetLevels().Active >= release.Level5 {
+		for index, foreign := range found {
+			if signatures[index], err = verifier.Storage.SignRanges(ctx, foreign.Location, foreign.Blocks, 0); err != nil {
+				return err
+			}
+		}
+	}
 	clusterMap := verifier.Cluster.GetMap()
 	if ctx, err = verifier.Lineage.AuthorizeRemovals(ctx, clusterMap); err != nil {
 		return err
 	}
-	for _, foreign := range found {
+	for index, foreign := range found {
 		verifier.Logger.Error("shard differs from the digest in an extent", "shard", foreign.Location.Shard,
 			"first_block", foreign.Blocks[0].Start)
 		if clusterMap.Restore.IsQuarantined(foreign.Location.Shard) {
 			return errkind.Unavailable.Errorf("shard %s differs from an extent, and cannot be corrected while it is quarantined", foreign.Location.Shard)
 		}
-		if err := verifier.Storage.PunchRanges(ctx, foreign.Location, foreign.Blocks); err != nil {
+		if err := verifier.Storage.PunchSignedRanges(ctx, foreign.Location, foreign.Blocks, signatures[index]); err != nil {
 			return err
 		}
 		findings[foreign.Location.Shard.Number] = planner.FoundIncomplete

@@ -10,12 +10,17 @@ import (
 
 // PunchRanges frees blocks of a shard.
 func (client *Client) PunchRanges(ctx context.Context, location storage.Location, ranges shard.Ranges) error {
-	_, err := storage.PunchMethod.Call(
-		ctx,
-		client.rpc,
-		location.Peer,
-		storage.PunchRequest{Shard: location.Shard, Ranges: ranges, RootLineage: storage.GetRootLineage(ctx)},
-	)
+	return client.PunchSignedRanges(ctx, location, ranges, nil)
+}
+
+// PunchSignedRanges is PunchRanges for live blocks, which a repair will fill again. It has no effect unless they still
+// have signature, a result of SignRanges with seed 0. A nil signature sets no condition.
+func (client *Client) PunchSignedRanges(
+	ctx context.Context, location storage.Location, ranges shard.Ranges, signature shard.Buffer,
+) error {
+	_, err := storage.PunchMethod.Call(ctx, client.rpc, location.Peer, storage.PunchRequest{
+		Shard: location.Shard, Ranges: ranges, RootLineage: storage.GetRootLineage(ctx), IfSignature: signature,
+	})
 	return err
 }
 

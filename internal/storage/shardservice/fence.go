@@ -1,6 +1,7 @@
 package shardservice
 
 import (
+	"cmp"
 	"sync"
 	"sync/atomic"
 
@@ -46,8 +47,9 @@ type fence struct {
 	deletedShards *lru.Cache[shard.ID, struct{}]
 	// freedBlocks has the punched blocks of PunchPendingShard and PunchRewritableShard.
 	freedBlocks *lru.Cache[shard.ID, shard.Ranges]
-	// generation is that of the latest AnnounceGeneration.
+	// generation is the highest that AnnounceGeneration has set in generationEpoch, a restore epoch.
 	generation      atomic.Uint64
+	generationEpoch uint32
 	generationMutex sync.Mutex
 	// A write holds its volume's lock for reading, so raising a fence waits for the writes in flight.
 	locks [251]sync.RWMutex
@@ -113,13 +115,16 @@ func (fence *fence) raiseFence(id shard.ID, level fenceLevel) {
 	}
 }
 
-// setGeneration returns once the writes that have been admitted under another generation have ended.
-func (fence *fence) setGeneration(generation uint64) {
+// setGeneration returns once the writes that have been admitted under another generation have ended. Only a
+// restore lowers the generation, so any other lower value is from a late call.
+func (fence *fence) setGeneration(restoreEpoch uint32, generation uint64) {
 	fence.generationMutex.Lock()
 	defer fence.generationMutex.Unlock()
-	if fence.generation.Swap(generation) == generation {
+	if cmp.Or(cmp.Compare(restoreEpoch, fence.generationEpoch), cmp.Compare(generation, fence.generation.Load())) <= 0 {
 		return
 	}
+	fence.generationEpoch = restoreEpoch
+	fence.generation.Store(generation)
 	for index := range fence.locks {
 		fence.locks[index].Lock()
 		fence.locks[index].Unlock() //nolint:staticcheck // The lock only waits for its readers.

@@ -1,6 +1,7 @@
 package shardservice
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -14,6 +15,12 @@ import (
 func (service *Service) punchRanges(ctx context.Context, request storage.PunchRequest) (struct{}, error) {
 	if err := service.lineage.admitCall(request.RootLineage); err != nil {
 		return struct{}{}, err
+	}
+	if request.IfSignature != nil {
+		signature, err := service.signShard(ctx, storage.SignatureRequest{Shard: request.Shard, Ranges: request.Ranges})
+		if err != nil || !slices.Equal(signature, request.IfSignature) {
+			return struct{}{}, err
+		}
 	}
 	if request.IsBuilt {
 		service.fence.raiseFence(request.Shard, shardBuilt)
@@ -148,11 +155,10 @@ func (service *Service) reserveSpace(_ context.Context, request storage.ReserveR
 	)
 }
 
-// adoptGeneration also accepts a lower generation, which a restore of the metadata can cause.
 func (service *Service) adoptGeneration(_ context.Context, request storage.GenerationRequest) (struct{}, error) {
 	err := service.lineage.admitCall(request.RootLineage)
 	if err == nil {
-		service.fence.setGeneration(request.Generation)
+		service.fence.setGeneration(cmp.Or(request.RootLineage, &storage.Lineage{}).RestoreEpoch, request.Generation)
 	}
 	return struct{}{}, err
 }
