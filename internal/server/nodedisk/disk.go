@@ -113,6 +113,7 @@ func (disk *Disk) OpenStore() (store *shardstore.Store, err error) {
 		FileSystem:         disk.fileSystems.Shards,
 		CapacityBytes:      int64(disk.settings.Capacity),
 		ReservedBytes:      int64(disk.settings.ReservedSpace),
+		HasMetadata:        slices.Contains(disk.settings.Roles, config.RoleMetadata),
 	})
 	return disk.store, err
 }

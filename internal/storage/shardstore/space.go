@@ -36,6 +36,7 @@ type Space struct {
 type spaceAccount struct {
 	directory                    Directory
 	capacityBytes, reservedBytes int64
+	hasMetadata                  bool
 
 	// isReleasing is true while releasePreallocation runs.
 	isReleasing atomic.Bool
@@ -61,10 +62,11 @@ type spaceLease struct {
 	expiresAt time.Time
 }
 
-func newSpaceAccount(directory Directory, capacityBytes, reservedBytes int64) *spaceAccount {
+func newSpaceAccount(directory Directory, options Options) *spaceAccount {
 	return &spaceAccount{
-		directory: directory, capacityBytes: capacityBytes, reservedBytes: reservedBytes,
-		usageBytes: map[shard.ID]int64{}, leases: map[shard.ID]spaceLease{},
+		directory: directory, capacityBytes: options.CapacityBytes, reservedBytes: options.ReservedBytes,
+		hasMetadata: options.HasMetadata,
+		usageBytes:  map[shard.ID]int64{}, leases: map[shard.ID]spaceLease{},
 		replacements: map[shard.ID]bool{}, preallocatedBytes: map[shard.ID]int64{},
 	}
 }
@@ -87,6 +89,12 @@ func (account *spaceAccount) getSpaceLocked() (Space, error) {
 	capacityBytes := cmp.Or(account.capacityBytes, disk.TotalBytes)
 	reservedBytes := account.getReservedBytes(capacityBytes)
 	unusedBytes := min(capacityBytes-account.usedBytes, disk.AvailableBytes) - account.pendingBytes
+	// Metadata is low on space below three quarters of the reserve, so shards share only the last quarter. The limit
+	// of clients stays the same. A capacity that leaves the file system more free space needs no such share.
+	metadataBytes := reservedBytes / 4 * 3
+	if account.hasMetadata && disk.AvailableBytes < capacityBytes-account.usedBytes+metadataBytes/2 {
+		unusedBytes, reservedBytes = unusedBytes-metadataBytes, reservedBytes-metadataBytes
+	}
 	for id := range account.leases {
 		unusedBytes -= account.getLeasedBytesLocked(id)
 	}

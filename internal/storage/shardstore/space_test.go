@@ -103,3 +103,25 @@ func TestConversionWithoutLeaseLeavesSpaceForClients(t *testing.T) {
 	)
 	require.NoError(t, writeBlocks(clientContext, store, dataID, shard.NewRanges(0, 30)))
 }
+
+func TestNoShardTakesTheSpaceThatMetadataNeeds(t *testing.T) {
+	const capacityBytes, reservedBytes = 1000 * shard.BlockSize, 160 * shard.BlockSize
+	for name, configuredBytes := range map[string]int64{"whole file system": 0, "configured capacity": capacityBytes} {
+		t.Run(name, func(t *testing.T) {
+			fileSystem := memfs.New()
+			fileSystem.SetCapacity(capacityBytes)
+			options := newMemoryOptions(fileSystem)
+			options.CapacityBytes, options.ReservedBytes, options.HasMetadata = configuredBytes, reservedBytes, true
+			store := openStore(t, options)
+			space := getSpace(t, store)
+			require.EqualValues(t, capacityBytes-reservedBytes, space.FreeBytes)
+			mergeBytes := shard.ReplacementUse.GetFreeBytes(space.FreeBytes, space.RepairFreeBytes, space.ReservedBytes)
+			require.Greater(t, mergeBytes, space.FreeBytes)
+			require.Greater(t, space.RepairFreeBytes, mergeBytes)
+
+			// Tablets are low on space below 120 free blocks.
+			requireKind(t, errkind.NoSpace, store.ReserveSpace(dataID, shard.RepairUse, 880*shard.BlockSize))
+			require.NoError(t, store.ReserveSpace(dataID, shard.RepairUse, 850*shard.BlockSize))
+		})
+	}
+}
