@@ -27,7 +27,7 @@ The server used 20 MiB of its reserve before it had deleted its replicas. The la
 | A second reserve for deletions | Four memtables and a log need about 80 MiB on every server |
 | Deleting the directory of a stalled server that no tablet lists | Pebble cannot be closed while it waits, so the process would have to exit, with its other roles |
 
-**What remains.** A server that exhausts its reserve before its removal stays stalled, as does the second full server of 8 without a spare. `TestFullVoterCatchesUpAfterTheTabletHasShrunk` shows that with 3 voters.
+A server that exhausted its reserve before its removal stayed stalled, as did the second full server of 8 without a spare, until [the fix of K18](bugs/k18-full-server-stays-stalled.md#the-fix).
 
 ## Deletions on a nearly full server
 

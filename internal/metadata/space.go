@@ -5,14 +5,15 @@ import (
 )
 
 // admitWrites decides whether a client's transaction may commit, after it has buffered its writes. A tablet that
-// is low on space refuses each one that makes it larger, unless isAlwaysAdmitted. The leader's own transactions,
+// is low on space refuses each one that writes without making it smaller, because the Raft log and the overwritten
+// values take space too, unless isAlwaysAdmitted. The leader's own transactions,
 // such as those of repair and garbage collection, are not checked.
 func admitWrites(transaction *tablet.Transaction, request any) error {
 	err := transaction.CheckSpace()
 	if marker, isMarker := request.(MarkerRequest); isMarker && marker.Action == CheckTabletSpace {
 		return err
 	}
-	if err == nil || isAlwaysAdmitted(request) || transaction.CountAddedBytes() <= 0 {
+	if err == nil || isAlwaysAdmitted(request) || !transaction.HasWrites() || transaction.CountAddedBytes() < 0 {
 		return nil
 	}
 	return err
@@ -30,7 +31,8 @@ func isAlwaysAdmitted(request any) bool {
 	case MarkerRequest:
 		return request.Action != CreateMarker
 	case AttributeRequest:
-		return request.Field == LegalHoldAttribute && request.Values.LegalHold == LegalHoldOff
+		return request.Field == LegalHoldAttribute && request.Values.LegalHold == LegalHoldOff ||
+			request.Field == TagsAttribute && len(request.Values.Tags) == 0
 	case DeleteRequest:
 		// deleteObjects refuses each delete marker by itself, and no other record outlasts a deletion.
 		return true

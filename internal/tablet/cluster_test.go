@@ -112,6 +112,10 @@ type testNode struct {
 	host *Host
 	// onOperation, if set, runs before each file system operation and can fail it.
 	onOperation atomic.Pointer[func(errorfs.Op) error]
+	// capacityBytes, unless 0, limits the size of the files; see limitedFS.
+	capacityBytes atomic.Int64
+	// hasFilled is set once a write has exceeded capacityBytes.
+	hasFilled atomic.Bool
 }
 
 // testCluster runs real hosts over loopback, on file systems that lose unsynced data in a crash.
@@ -172,6 +176,7 @@ func (c *testCluster) startHost(node *testNode) {
 			return nil
 		}),
 	)
+	options.FileSystem = limitedFS{options.FileSystem, node, node.disk}
 	if c.options.FileSystem != nil {
 		options.FileSystem, options.Directory = c.options.FileSystem, c.t.TempDir()
 	}

@@ -2,6 +2,8 @@ package tablet
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"errors"
 	"log/slog"
 	"time"
@@ -73,18 +75,40 @@ func (db *hostDatabase) flushAndCompact(compact func() error) error {
 
 // compactTables drops the deleted and overwritten values of all tablets.
 func (db *hostDatabase) compactTables() error {
-	start, end := []byte{tabletTag}, []byte{tabletTag + 1}
+	return db.compactRange([]byte{tabletTag}, []byte{tabletTag + 1})
+}
+
+func (db *hostDatabase) compactRange(start, end []byte) error {
 	usage, err := db.fileSystem.GetDiskUsage(db.directory)
 	if err != nil {
-		return db.Compact(db.tasks.ctx, start, end, false)
+		return db.runCompaction(start, end)
 	}
 	// This compaction frees space, so it may use most of the margin if little else is left.
 	marginBytes := min(pebblefs.CompactionMarginBytes, usage.AvailBytes/4)
 	defer db.fileSystem.LendMargin(marginBytes)()
 	if db.Metrics().Table.Local.LiveSize < usage.AvailBytes-marginBytes {
-		return db.Compact(db.tasks.ctx, start, end, false)
+		return db.runCompaction(start, end)
 	}
 	return db.compactInSteps(start, end, usage.AvailBytes)
+}
+
+// runCompaction gives up with pebblefs.ErrCompactionTooLarge after maxAbortedCompactions. Pebble repeats a compaction of
+// its own that does not fit, and always prefers it, so a manual one would wait without end.
+func (db *hostDatabase) runCompaction(start, end []byte) error {
+	ctx, cancel := context.WithCancelCause(db.tasks.ctx)
+	defer cancel(nil)
+	maxAbortCount := db.fileSystem.CountAbortedCompactions() + maxAbortedCompactions
+	go func() {
+		for clock.Sleep(ctx, minCompactionPause) == nil {
+			if db.fileSystem.CountAbortedCompactions() >= maxAbortCount {
+				cancel(pebblefs.ErrCompactionTooLarge)
+			}
+		}
+	}()
+	if err := db.Compact(ctx, start, end, false); err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	return nil
 }
 
 // compactInSteps compacts consecutive key ranges, because Pebble frees the input of a compaction only at its end.
@@ -104,12 +128,12 @@ func (db *hostDatabase) compactInSteps(start, end []byte, availableBytes uint64)
 		if rangeBytes < stepBytes || bytes.Compare(boundary, start) <= 0 || bytes.Compare(boundary, end) >= 0 {
 			continue
 		}
-		if err := db.Compact(db.tasks.ctx, start, boundary, false); err != nil {
+		if err := db.runCompaction(start, boundary); err != nil {
 			return err
 		}
 		start, rangeBytes = boundary, 0
 	}
-	return db.Compact(db.tasks.ctx, start, end, false)
+	return db.runCompaction(start, end)
 }
 
 func (db *hostDatabase) compactSparseRanges() {
@@ -120,7 +144,7 @@ func (db *hostDatabase) compactSparseRanges() {
 			return
 		case sparse := <-db.sparseRanges:
 			startedAt := time.Now()
-			if err := db.Compact(db.tasks.ctx, sparse.start, sparse.end, false); err != nil && db.tasks.ctx.Err() == nil {
+			if err := db.runCompaction(sparse.start, sparse.end); err != nil && db.tasks.ctx.Err() == nil {
 				slog.Warn("compacting a range of the metadata database failed", "error", err)
 			}
 			_ = clock.Sleep(db.tasks.ctx, max(minCompactionPause, idleFactor*time.Since(startedAt)))

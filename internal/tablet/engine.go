@@ -52,6 +52,9 @@ func openDatabase(options HostOptions, fileSystem *pebblefs.RetryingFS, fail fun
 	if err := checksums.VerifyFiles(); err != nil {
 		return nil, err
 	}
+	if err := makeRoomForOpen(options, checksums, fail); err != nil {
+		return nil, err
+	}
 	pebbleOptions := newPebbleOptions()
 	pebbleOptions.FS, pebbleOptions.CacheSize, pebbleOptions.Logger = checksums, options.CacheBytes, pebbleLogger{fail: fail}
 	pebbleOptions.EventListener = &pebble.EventListener{
@@ -69,30 +72,45 @@ func openDatabase(options HostOptions, fileSystem *pebblefs.RetryingFS, fail fun
 	return database, nil
 }
 
-// addCorruptionAdvice tells the operator how to proceed if err reports a damaged database.
-func addCorruptionAdvice(err error) error {
-	if errors.Is(err, errkind.Corrupt) || pebble.IsCorruptionError(err) {
+// addAdvice tells the operator how to proceed if err reports a full disk or a damaged database.
+func addAdvice(err error) error {
+	switch {
+	case pebblefs.IsOutOfSpace(err):
+		return fmt.Errorf(
+			"%w; the directory is intact and must be kept: free or add %d MiB on its file system, and start this node again",
+			err, minWorkingBytes>>20,
+		)
+	case errors.Is(err, errkind.Corrupt) || pebble.IsCorruptionError(err):
 		return fmt.Errorf("%w; the directory is corrupt: if every tablet has a leader on another server, move it aside and start this node again", err)
 	}
 	return err
 }
 
-// checkIdentity verifies the format number and the owner of the database, and records them in a new or older one.
-func checkIdentity(database *pebble.DB, self topology.NodeID) error {
-	expected := binary.BigEndian.AppendUint64([]byte{diskFormat}, uint64(self))
+// readIdentity verifies the format number and the owner of the database. A new database has format 0.
+func readIdentity(database *pebble.DB, self topology.NodeID) (format byte, err error) {
 	source := pebbleSource{reader: database}
 	switch stored := source.Get([]byte(identityKey)); {
-	case source.err != nil:
-		return source.err
 	case stored == nil:
-	case stored[0] < oldestDiskFormat || stored[0] > diskFormat || len(stored) != len(expected):
-		return errkind.Invalid.Errorf("disk format %d is unknown; this version reads formats %d to %d", stored[0], oldestDiskFormat, diskFormat)
-	case !bytes.Equal(stored[1:], expected[1:]):
-		return errkind.Invalid.Errorf("the database belongs to node %v, not %v", topology.NodeID(binary.BigEndian.Uint64(stored[1:])), self)
-	case stored[0] == diskFormat:
-		return nil
+		return 0, source.err
+	case stored[0] < oldestDiskFormat || stored[0] > diskFormat || len(stored) != len(encodeIdentity(self)):
+		return 0, errkind.Invalid.Errorf("disk format %d is unknown; this version reads formats %d to %d", stored[0], oldestDiskFormat, diskFormat)
+	case !bytes.Equal(stored[1:], encodeIdentity(self)[1:]):
+		return 0, errkind.Invalid.Errorf("the database belongs to node %v, not %v", topology.NodeID(binary.BigEndian.Uint64(stored[1:])), self)
+	default:
+		return stored[0], nil
 	}
-	return database.Set([]byte(identityKey), expected, pebble.Sync)
+}
+
+func encodeIdentity(self topology.NodeID) []byte {
+	return binary.BigEndian.AppendUint64([]byte{diskFormat}, uint64(self))
+}
+
+// checkIdentity verifies the format number and the owner of the database, and records them in a new or older one.
+func checkIdentity(database *pebble.DB, self topology.NodeID) error {
+	if format, err := readIdentity(database, self); err != nil || format == diskFormat {
+		return err
+	}
+	return database.Set([]byte(identityKey), encodeIdentity(self), pebble.Sync)
 }
 
 // listTablets returns the tablets that have any key.

@@ -28,6 +28,7 @@ const (
 	CauseMemberChange    HandoverCause = "member-change"
 	CauseBrokenLink      HandoverCause = "broken-link"
 	CauseUnreachableRoot HandoverCause = "unreachable-root"
+	CauseFullDisk        HandoverCause = "full-disk"
 )
 
 // HoldLeadership makes planned handovers wait until release is called. It is for work that a successor would have

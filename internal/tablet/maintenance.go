@@ -18,8 +18,9 @@ const (
 	maxSpaceAmplification = 4
 	minGarbageBytes       = 1 << 20
 	// idleFactor is the pause after a pass, as a multiple of its duration.
-	idleFactor         = 10
-	maxPauseRetentions = 5
+	idleFactor           = 10
+	maxPauseRetentions   = 5
+	shortagePassInterval = time.Second
 	// After maxAbortedCompactions whose output did not fit, the next attempt requires new garbage.
 	maxAbortedCompactions = 3
 )
@@ -67,14 +68,18 @@ func (m *maintainer) runMaintenance() {
 	// The garbage that an earlier process left is unknown, so it is assumed to be worth a compaction.
 	garbage := garbageCounter{byteCount: minGarbageBytes}
 	interval := max(m.options.Retention/maintenancePassesPerRetention, replica.TickInterval)
-	for pause := interval; clock.Sleep(m.tasks.ctx, pause) == nil; {
+	for duration := time.Duration(0); m.waitForNextPass(interval, duration); {
 		startedAt := time.Now()
 		m.reserve.allocateFiles()
 		liveBytes, err := m.countLiveBytes()
 		m.space.liveBytes.Store(liveBytes)
 		garbage.recordSample(m.database.countWrittenBytes(), liveBytes)
 		// A snapshot is not counted as live until it is installed.
-		if err == nil && m.incomingSnapshotCount.Load() == 0 && m.needsCompaction(liveBytes, garbage.byteCount) {
+		mayCompact := m.incomingSnapshotCount.Load() == 0 || m.space.isExhausted.Load()
+		if err == nil && mayCompact && m.needsCompaction(liveBytes, garbage.byteCount) {
+			if garbage.abortedCompactionCount > 0 {
+				m.reserve.releaseForCompaction()
+			}
 			err := m.database.compactDatabase()
 			garbage.recordCompaction(err)
 			if err != nil && m.tasks.ctx.Err() == nil {
@@ -82,8 +87,23 @@ func (m *maintainer) runMaintenance() {
 			}
 		}
 		m.eraseHistory()
-		pause = min(max(interval, idleFactor*time.Since(startedAt)), maxPauseRetentions*m.options.Retention)
+		duration = time.Since(startedAt)
 	}
+}
+
+// waitForNextPass follows a pass that took duration, and reports false if the host has stopped. A shortage of space
+// shortens the pause.
+func (m *maintainer) waitForNextPass(interval, duration time.Duration) bool {
+	pause := min(max(interval, idleFactor*duration), maxPauseRetentions*m.options.Retention)
+	for end := time.Now().Add(pause); time.Now().Before(end); {
+		if clock.Sleep(m.tasks.ctx, min(shortagePassInterval, time.Until(end))) != nil {
+			return false
+		}
+		if m.space.isLow.Load() && m.space.budget.hasShortage() {
+			break
+		}
+	}
+	return true
 }
 
 func (m *maintainer) countLiveBytes() (liveBytes uint64, err error) {
@@ -111,7 +131,8 @@ func (m *maintainer) needsCompaction(liveBytes, garbageBytes uint64) bool {
 		return false
 	}
 	// Only the flush has to fit. A compaction that does not is aborted before the disk is full.
-	return garbageBytes >= min(minGarbageBytes, minBytes-usage.AvailBytes) && metrics.WAL.Size < usage.AvailBytes
+	return garbageBytes >= min(minGarbageBytes, minBytes-usage.AvailBytes) &&
+		metrics.WAL.Size < usage.AvailBytes+m.reserve.getBytes()
 }
 
 // eraseHistory removes the overwritten values of a tablet from the files of a host, after each write of
@@ -131,9 +152,7 @@ func (m *maintainer) eraseHistory() {
 		if version == 0 || version == m.erasedVersions[d.id] || version > status.TruncatedIndex {
 			continue
 		}
-		err := m.database.flushAndCompact(func() error {
-			return m.database.Compact(m.tasks.ctx, prefix, prefix.GetEnd(), false)
-		})
+		err := m.database.flushAndCompact(func() error { return m.database.runCompaction(prefix, prefix.GetEnd()) })
 		if err == nil {
 			m.erasedVersions[d.id] = version
 			slog.Info("erased the overwritten records of a tablet", "tablet", d.id)

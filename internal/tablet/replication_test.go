@@ -118,7 +118,7 @@ func TestSnapshotCatchUpAfterTruncation(t *testing.T) {
 	requireTrue(c, hasFillMethod, fillRequest{Key: "large2", ByteCount: largeValueBytes})
 }
 
-// A poll, as from another member's recovery, ends the leader's term, so a second snapshot supersedes the first.
+// A poll, as from another member's recovery, ends the leader's term during the snapshot.
 func TestSnapshotThatOutlastsHeartbeatsIsInstalled(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -28,6 +29,25 @@ type spaceReserve struct {
 	mutex sync.Mutex
 	// allocatedCount leading files have been allocated by this process.
 	allocatedCount int
+	// fileCount includes the files of an earlier process. Writers hold mutex.
+	fileCount atomic.Int64
+}
+
+// getBytes does not block.
+func (reserve *spaceReserve) getBytes() uint64 {
+	return uint64(reserve.fileCount.Load()) * reserveFileBytes
+}
+
+// countStoredFiles precedes the first allocateFiles.
+func (reserve *spaceReserve) countStoredFiles() {
+	reserve.mutex.Lock()
+	defer reserve.mutex.Unlock()
+	for index := range reserveFileCount {
+		if _, err := reserve.fileSystem.Stat(reserve.getPath(index)); err != nil {
+			return
+		}
+		reserve.fileCount.Store(int64(index + 1))
+	}
 }
 
 func (reserve *spaceReserve) getPath(index int) string {
@@ -48,6 +68,7 @@ func (reserve *spaceReserve) allocateFiles() {
 		if err != nil || errors.Join(file.Preallocate(0, reserveFileBytes), file.Close()) != nil {
 			return
 		}
+		reserve.fileCount.Store(max(reserve.fileCount.Load(), int64(reserve.allocatedCount+1)))
 	}
 }
 
@@ -58,6 +79,7 @@ func (reserve *spaceReserve) releaseFile() bool {
 	for index := reserveFileCount - 1; index >= 0; index-- {
 		if reserve.fileSystem.Remove(reserve.getPath(index)) == nil {
 			reserve.allocatedCount = min(reserve.allocatedCount, index)
+			reserve.fileCount.Store(min(reserve.fileCount.Load(), int64(index)))
 			slog.Warn(
 				"the file system is full; released reserved space for metadata", "directory", reserve.directory,
 				"remaining_bytes", index*reserveFileBytes,
@@ -66,4 +88,14 @@ func (reserve *spaceReserve) releaseFile() bool {
 		}
 	}
 	return false
+}
+
+// releaseForCompaction frees as many files as allocateFiles will not take back.
+func (reserve *spaceReserve) releaseForCompaction() {
+	for reserve.fileCount.Load() > 0 {
+		usage, err := reserve.fileSystem.GetDiskUsage(reserve.directory)
+		if err != nil || usage.AvailBytes+reserveFileBytes >= minAvailableBytes || !reserve.releaseFile() {
+			return
+		}
+	}
 }

@@ -15,6 +15,7 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/rpc"
 	"restripe/internal/tablet/kv"
+	"restripe/internal/tablet/pebblefs"
 	"restripe/internal/tablet/replica"
 	"restripe/internal/tablet/wire"
 )
@@ -24,6 +25,8 @@ const (
 	snapshotBufferBytes      = 256 << 10
 	// snapshotTableBytes is the uncompressed size of each table that the receiver ingests.
 	snapshotTableBytes = 16 << 20
+	// snapshotCheckBytes of records lie between two checks of the free space.
+	snapshotCheckBytes = 256 << 10
 	// snapshotStallTimeout aborts a transfer that makes no progress.
 	snapshotStallTimeout = 10 * time.Second
 )
@@ -38,8 +41,8 @@ type snapshotRequest struct {
 	Header replica.SnapshotHeader `cbor:"4,keyasint"`
 }
 
-// startSnapshot must run in the driver's goroutine, right after the commit of the flush. It cancels an earlier
-// transfer to the same member. Reporting that one's failure would make Raft replace the new transfer in turn, without
+// startSnapshot must run in the driver's goroutine, right after the commit of the flush. It cancels a transfer
+// of an earlier leadership to the same member. Reporting that one's failure would make Raft replace the new transfer in turn, without
 // end.
 func (d *driver) startSnapshot(outgoing replica.OutgoingSnapshot) {
 	to := outgoing.To.ID
@@ -51,7 +54,7 @@ func (d *driver) startSnapshot(outgoing replica.OutgoingSnapshot) {
 	state := d.host.database.NewSnapshot()
 	isStarted := d.host.startTask(func() {
 		err := d.sendSnapshot(ctx, outgoing, state)
-		if err = errors.Join(err, state.Close()); err != nil && ctx.Err() == nil {
+		if err = errors.Join(err, state.Close()); err != nil && ctx.Err() == nil && !errors.Is(err, errSnapshotDeferred) {
 			d.logger.Warn("sending a tablet snapshot failed", "to", outgoing.To.Address, "error", err)
 		}
 		_ = d.submitAction(d.ctx, func() {
@@ -136,7 +139,7 @@ func readRecords(input io.Reader, visit func(key, value []byte) error) error {
 // receiveSnapshot stages the records under a new generation, which nothing reads until the replica
 // switches to it.
 func (host *Host) receiveSnapshot(
-	_ context.Context, request snapshotRequest, payload io.Reader, respond rpc.Responder[struct{}],
+	ctx context.Context, request snapshotRequest, payload io.Reader, respond rpc.Responder[struct{}],
 ) error {
 	if err := wire.CheckFormat(request.Format); err != nil {
 		return err
@@ -145,26 +148,43 @@ func (host *Host) receiveSnapshot(
 	if d == nil {
 		return errkind.Unavailable.Errorf("tablet %d has no replica on this node", request.Tablet)
 	}
-	host.maintainer.incomingSnapshotCount.Add(1)
-	defer host.maintainer.incomingSnapshotCount.Add(-1)
-	generation := rand.Uint64() | 1
+	finishSnapshot, err := d.admitSnapshot(ctx)
+	if err != nil {
+		return err
+	}
+	startedAt, generation := time.Now(), rand.Uint64()|1
 	prefix := replica.GetDataPrefix(getTabletPrefix(d.id), generation)
-	err := d.stageRecords(payload, prefix)
+	obsoletePrefix := replica.GetDataPrefix(getTabletPrefix(d.id), d.status.Load().Generation)
+	err = d.stageRecords(payload, prefix)
 	if err == nil {
 		err = d.runDurably(func() error { return d.replica.InstallSnapshot(request.From, request.Header, generation) })
 	}
-	if err != nil {
-		// The generation may be installed only if the host has stopped, and then this writes nothing:
-		// opening the replica deletes what is not installed.
-		return errors.Join(err, host.writeStore(func(store kv.Store) { store.DeleteRange(prefix, prefix.GetEnd()) }))
+	if d.status.Load().Generation != generation {
+		obsoletePrefix = prefix
 	}
-	return respond(struct{}{}, nil)
+	if err == nil {
+		d.snapshotRetryAt.Store(nil)
+		finishSnapshot(obsoletePrefix)
+		return respond(struct{}{}, nil)
+	}
+	// The generation may be installed only if the host has stopped, and then this writes nothing:
+	// opening the replica deletes what is not installed.
+	err = errors.Join(err, host.writeStore(func(store kv.Store) { store.DeleteRange(prefix, prefix.GetEnd()) }))
+	if pebblefs.IsOutOfSpace(err) {
+		err = errkind.NoSpace.Errorf("the snapshot of tablet %d does not fit on the disk: %w", d.id, err)
+		if isDiscarded := d.handleOversizedSnapshot(request, time.Since(startedAt)); isDiscarded {
+			obsoletePrefix = getTabletPrefix(d.id)
+		}
+	}
+	finishSnapshot(obsoletePrefix)
+	return err
 }
 
 // stageRecords ingests the records as sorted tables. It holds no task while it reads, so a stalled sender cannot block
 // Close.
 func (d *driver) stageRecords(payload io.Reader, prefix kv.Prefix) (err error) {
 	var table *tableFile
+	var uncheckedBytes int
 	snapshotNumber, encodedKey, byteCount := d.snapshotCount.Add(1), slices.Clone(prefix), 0
 	defer func() {
 		if table != nil {
@@ -183,6 +203,12 @@ func (d *driver) stageRecords(payload io.Reader, prefix kv.Prefix) (err error) {
 		return d.host.runTask(func() error { return finished.ingestInto(d.ctx, d.host.database.DB) })
 	}
 	err = readRecords(payload, func(key, value []byte) (err error) {
+		if uncheckedBytes += len(key) + len(value); uncheckedBytes >= snapshotCheckBytes {
+			if err := d.host.space.checkSnapshotSpace(); err != nil {
+				return err
+			}
+			uncheckedBytes = 0
+		}
 		if table == nil {
 			if table, err = createTableFile(d.host.database.fileSystem, d.host.options.Directory); err != nil {
 				return err

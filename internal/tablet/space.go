@@ -3,10 +3,12 @@ package tablet
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"log/slog"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"restripe/internal/base/clock"
@@ -38,7 +40,8 @@ const (
 	SpaceSufficient SpaceLevel = iota
 	// SpaceLow is below getMinAvailableBytes.
 	SpaceLow
-	// SpaceFull is also below the size of one file of the reserve, so the host's writes may stall.
+	// SpaceFull is also below the size of one file of the reserve, or too little for the entries or snapshots that the
+	// host is sent.
 	SpaceFull
 	// SpaceAmple is above getMinAvailableBytes by AmpleSpaceFactor times the size of the host's replicas.
 	SpaceAmple
@@ -52,8 +55,16 @@ func (level SpaceLevel) IsLow() bool { return level == SpaceLow || level == Spac
 type spaceMonitor struct {
 	options    *HostOptions
 	fileSystem *pebblefs.RetryingFS
+	reserve    *spaceReserve
+	budget     *diskBudget
+	// countReplicas does not block.
+	countReplicas func() int
 
 	isLow, isFull, isAmple atomic.Bool
+	// isExhausted is diskBudget.IsExhausted at the latest sample, and so ignores a burst of entries.
+	isExhausted atomic.Bool
+	// hasOversizedSnapshot means that a snapshot has not fit since the latest sample, although it replaced no data.
+	hasOversizedSnapshot atomic.Bool
 	// liveBytes is the size of the replicas at the start or at the last maintenance pass.
 	liveBytes atomic.Uint64
 	// capacityBytes is the result of getCapacityBytes, or 0 until the file system has reported its usage.
@@ -107,20 +118,23 @@ func (monitor *spaceMonitor) runChecks(ctx context.Context) {
 			continue
 		}
 		minBytes := getMinAvailableBytes(usage.TotalBytes, uint64(monitor.options.ReservedBytes))
+		usableBytes := usage.AvailBytes + monitor.reserve.getBytes()
 		if err := monitor.fileSystem.CheckRefusal(monitor.options.Directory); err != nil && usage.AvailBytes >= minBytes {
 			monitor.refusal.Store(&err)
 			usage.AvailBytes = 0
 		} else {
 			monitor.refusal.Store(nil)
 		}
-		if usage.AvailBytes < reserveFileBytes {
+		isLow := usage.AvailBytes < minBytes
+		isExhausted := monitor.budget.recordSample(usableBytes, minBytes, isLow, monitor.countReplicas())
+		monitor.isExhausted.Store(isExhausted)
+		if monitor.hasOversizedSnapshot.Swap(false) || isExhausted || usage.AvailBytes < reserveFileBytes {
 			fullAt = time.Now()
 		}
 		monitor.isFull.Store(time.Since(fullAt) < fullHoldDuration)
 		liveBytes := monitor.liveBytes.Load()
 		monitor.capacityBytes.Store(getCapacityBytes(liveBytes, usage.AvailBytes, minBytes))
 		monitor.isAmple.Store(usage.AvailBytes >= minBytes+AmpleSpaceFactor*liveBytes)
-		isLow := usage.AvailBytes < minBytes
 		wasLow := monitor.isLow.Swap(isLow)
 		if isLow && !wasLow {
 			slog.Warn(
@@ -129,6 +143,16 @@ func (monitor *spaceMonitor) runChecks(ctx context.Context) {
 			)
 		}
 	}
+}
+
+// checkSnapshotSpace fails if a snapshot must not grow any further. Unlike a log entry, it may not use the reserve.
+func (monitor *spaceMonitor) checkSnapshotSpace() error {
+	usage, err := monitor.fileSystem.GetDiskUsage(monitor.options.Directory)
+	minBytes := getMinAvailableBytes(usage.TotalBytes, uint64(monitor.options.ReservedBytes))
+	if err == nil && usage.AvailBytes < getFloorBytes(minBytes)+uint64(monitor.budget.unflushedBytes.Load()) {
+		return fmt.Errorf("only %d bytes are free: %w", usage.AvailBytes, syscall.ENOSPC)
+	}
+	return nil
 }
 
 func (monitor *spaceMonitor) isLowOnSpace(id topology.NodeID) bool {
@@ -184,6 +208,9 @@ func (leader *Leader) ListMembersLowOnSpace() (ids []topology.NodeID) {
 	}
 	return ids
 }
+
+// HasWrites reports whether the transaction has buffered a write.
+func (transaction *Transaction) HasWrites() bool { return len(transaction.command.Writes) > 0 }
 
 // CountAddedBytes returns the change in the size of keys and values that the calls of Put and Delete so far make.
 func (transaction *Transaction) CountAddedBytes() (byteCount int) {

@@ -40,7 +40,7 @@ func (group *taskGroup) fail(err error) {
 	group.failOnce.Do(func() {
 		slog.Error("the tablet host has failed", "directory", group.directory, "error", err)
 		group.cancel()
-		group.failures <- fmt.Errorf("metadata directory %s: %w", group.directory, addCorruptionAdvice(err))
+		group.failures <- fmt.Errorf("metadata directory %s: %w", group.directory, addAdvice(err))
 		close(group.hasFailed)
 	})
 }

@@ -1,6 +1,6 @@
 # K18: a metadata server whose disk has filled stays stalled
 
-Partly fixed. A model-run test of full disks found it. The tablets go on without up to two full voters. The deletions that would free such a voter's space follow, in its log, the entries that do not fit,
+Fixed; see [the end](#the-fix). A model-run test of full disks found it. The tablets go on without up to two full voters. The deletions that would free such a voter's space follow, in its log, the entries that do not fit,
 and Pebble needs space to write a deletion too. `status` reports the server, and it recovers once it has space or an empty `metadata/`.
 
 Such a server also stayed a voter, so its tablets lacked a replica even beside servers with space. The root now moves the replicas of object tablets from a full server to
@@ -30,6 +30,22 @@ Such a follower cannot tell that a quorum needs it later, so a further failure w
 
 A fix must delete the old generation before the snapshot, and so make a replica empty on purpose. That needs a decision of the leader, which knows the size and the other voters, and therefore new messages.
 
-Such a server [no longer receives further replicas](f52-full-spare.md). `TestFullVoterCatchesUpAfterTheTabletHasShrunk` is expected to fail.
+Such a server [no longer receives further replicas](f52-full-spare.md).
 
 **Fixed** where the tablet can spare the voter: see [full metadata servers](../full-metadata-servers.md).
+
+## The fix
+
+The failed attempt lacked two things, and neither needs a new message.
+
+1. **A follower can tell that the quorum needs it**: the entries stay uncommitted. So a follower without space drops appends, but accepts those after a pause. Its limit is 8 MiB, not a share of the disk ([F753](f753-metadata-disks-fill-up.md)).
+   The leader keeps no log for a follower that accepts nothing.
+2. **A snapshot proves that the old generation is not needed.** It ends with a committed entry beyond the follower's log, so a quorum of other members holds that entry and all before it.
+   If it twice does not fit, the follower deletes its replica, and recovers as on an empty disk. However many do so, the quorum of the latest commit remains. A diverged replica keeps its data.
+
+If the snapshot does not fit even then, the disk counts as full, so the tablets look for a spare, and the snapshot is repeated at most every 5 minutes or ten times its duration.
+
+The cost is that a deleted replica neither votes nor counts in a cold start until it has its snapshot. It could acknowledge no write before either.
+
+`TestFullVoterCatchesUpAfterTheTabletHasShrunk` was rewritten. Its disk had 128 KiB, less than one write-ahead log, and reported no free space, so no admission could pass it.
+It now has 56 MiB and reports them. It covers leaders and a tablet that stays too large for two copies, and requires the voter to catch up and to form a quorum, where it required one sync.

@@ -90,6 +90,8 @@ func TestFullMetadataDisksRefuseOnlyGrowth(t *testing.T) {
 		return client.PutObjectLegalHold(ctx, "locked", version.Key, minio.PutObjectLegalHoldOptions{Status: &status})
 	}
 	require.NoError(t, setLegalHold(minio.LegalHoldEnabled))
+	require.NoError(t, client.PutObjectTagging(ctx, "bucket", objects[1].Key, newTags(t, "first"),
+		minio.PutObjectTaggingOptions{}))
 	uploadID, err := client.NewMultipartUpload(ctx, "bucket", "upload", minio.PutObjectOptions{})
 	require.NoError(t, err)
 
@@ -137,6 +139,8 @@ func TestFullMetadataDisksRefuseOnlyGrowth(t *testing.T) {
 			strings.NewReader(""), 0, minio.PutObjectPartOptions{})),
 		"PutObjectTagging": client.PutObjectTagging(ctx, "bucket", objects[0].Key, newTags(t, "value"),
 			minio.PutObjectTaggingOptions{}),
+		"PutObjectTagging of the same size": client.PutObjectTagging(ctx, "bucket", objects[1].Key,
+			newTags(t, "other"), minio.PutObjectTaggingOptions{}),
 		"delete marker":      client.RemoveObject(ctx, "locked", version.Key, minio.RemoveObjectOptions{}),
 		"CreateBucket":       client.MakeBucket(ctx, "new", minio.MakeBucketOptions{}),
 		"PutBucketLifecycle": client.SetBucketLifecycle(ctx, "bucket", rules),
@@ -148,6 +152,9 @@ func TestFullMetadataDisksRefuseOnlyGrowth(t *testing.T) {
 	require.NoError(t, c.s3.VerifyObjects(ctx, objects))
 	require.NoError(t, client.AbortMultipartUpload(ctx, "bucket", "upload", uploadID))
 	require.NoError(t, setLegalHold(minio.LegalHoldDisabled))
+	for _, object := range objects[:2] {
+		require.NoError(t, client.RemoveObjectTagging(ctx, "bucket", object.Key, minio.RemoveObjectTaggingOptions{}))
+	}
 	require.NoError(t, client.RemoveObject(ctx, "locked", otherVersion.Key,
 		minio.RemoveObjectOptions{VersionID: otherVersion.VersionID}))
 	// Only the delete markers of a batch fail, which here exceed the bytes that it frees. The version is gone, or the

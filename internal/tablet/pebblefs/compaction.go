@@ -33,6 +33,7 @@ func (file *compactionFile) Write(data []byte) (int, error) {
 			file.directory,
 		); err == nil &&
 			usage.AvailBytes < marginBytes+uint64(len(data)) {
+			file.fileSystem.abortCount.Add(1)
 			return 0, ErrCompactionTooLarge
 		}
 		file.uncheckedBytes = 0
@@ -41,7 +42,14 @@ func (file *compactionFile) Write(data []byte) (int, error) {
 }
 
 func (fileSystem *RetryingFS) createCompactionFile(name string) (vfs.File, error) {
-	file, err := fileSystem.FS.Create(name, CompactionCategory)
+	create := func() (vfs.File, error) { return fileSystem.FS.Create(name, CompactionCategory) }
+	var file vfs.File
+	var err error
+	if fileSystem.isServing.Load() {
+		file, err = create()
+	} else {
+		file, err = fileSystem.openForWriting(name, create)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -59,3 +67,6 @@ func (fileSystem *RetryingFS) LendMargin(marginBytes uint64) (restore func()) {
 	fileSystem.usableMarginBytes.Store(CompactionMarginBytes - marginBytes)
 	return func() { fileSystem.usableMarginBytes.Store(0) }
 }
+
+// CountAbortedCompactions returns the number of writes that have failed with ErrCompactionTooLarge.
+func (fileSystem *RetryingFS) CountAbortedCompactions() int64 { return fileSystem.abortCount.Load() }

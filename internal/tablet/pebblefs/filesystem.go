@@ -26,17 +26,20 @@ const (
 	compactionRetryInterval = time.Second
 	logSuffix               = ".log"
 	tableSuffix             = ".sst"
+	// minPreallocationRatio is the least free space for a preallocation, as a multiple of its length.
+	minPreallocationRatio = 8
 )
 
 // CompactionCategory marks a file whose writes may be refused to keep CompactionMarginBytes free.
 const CompactionCategory vfs.DiskWriteCategory = "pebble-compaction"
 
-func isOutOfSpace(err error) bool {
+// IsOutOfSpace reports a full file system or an exceeded quota.
+func IsOutOfSpace(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
 func isOutOfResources(err error) bool {
-	return isOutOfSpace(err) || errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
+	return IsOutOfSpace(err) || errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
 }
 
 // RetryingFS makes a lack of space or file descriptors look like a slow disk, because Pebble cannot
@@ -55,6 +58,8 @@ type RetryingFS struct {
 	isServing atomic.Bool
 	// needsBackoff delays the next table, because Pebble repeats a failed flush or compaction at once.
 	needsBackoff atomic.Bool
+	// abortCount counts the compactions that have failed with ErrCompactionTooLarge.
+	abortCount atomic.Int64
 	// usableMarginBytes is the part of CompactionMarginBytes that compactions may use. It is 0 outside LendMargin.
 	usableMarginBytes atomic.Uint64
 	// hasDetachedLog means that the write-ahead log at its path lacks batches that no flush has covered yet.
@@ -80,7 +85,8 @@ func (fileSystem *RetryingFS) HandleBackgroundError(err error) {
 	if errors.Is(err, syscall.EDQUOT) {
 		fileSystem.refusals.recordRefusal(err)
 	}
-	if isOutOfResources(err) && fileSystem.isServing.Load() && fileSystem.ctx.Err() == nil {
+	isRetried := isOutOfResources(err) && fileSystem.isServing.Load() || errors.Is(err, ErrCompactionTooLarge)
+	if isRetried && fileSystem.ctx.Err() == nil {
 		slog.Warn("a metadata flush or compaction failed and will be retried", "error", err)
 		return
 	}
@@ -90,10 +96,10 @@ func (fileSystem *RetryingFS) HandleBackgroundError(err error) {
 func retryOperation[T any](fileSystem *RetryingFS, operation func() (T, error)) (T, error) {
 	for hasWarned := false; ; {
 		result, err := operation()
-		if isOutOfSpace(err) && fileSystem.releaseSpace() {
+		if IsOutOfSpace(err) && fileSystem.releaseSpace() {
 			continue
 		}
-		if isOutOfSpace(err) {
+		if IsOutOfSpace(err) {
 			fileSystem.refusals.recordRefusal(err)
 		}
 		if !fileSystem.isServing.Load() && !errors.Is(err, fs.ErrNotExist) {
@@ -122,7 +128,7 @@ func (fileSystem *RetryingFS) openForWriting(name string, open func() (vfs.File,
 	file, err := retryOperation(fileSystem, open)
 	if strings.HasSuffix(name, logSuffix) || !fileSystem.isServing.Load() {
 		fileSystem.stopOnError(err)
-		return criticalFile{retryingFile{file, fileSystem}, fileSystem}, nil
+		return criticalFile{retryingFile{file, fileSystem}, fileSystem, fileSystem.PathDir(name)}, nil
 	}
 	if err != nil {
 		return nil, err
@@ -132,7 +138,7 @@ func (fileSystem *RetryingFS) openForWriting(name string, open func() (vfs.File,
 
 func (fileSystem *RetryingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	needsBackoff := strings.HasSuffix(name, tableSuffix) && fileSystem.needsBackoff.Swap(false)
-	if category == CompactionCategory && fileSystem.isServing.Load() {
+	if category == CompactionCategory {
 		if needsBackoff {
 			time.Sleep(compactionRetryInterval)
 		}
@@ -167,7 +173,7 @@ func (fileSystem *RetryingFS) OpenDir(name string) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return criticalFile{directory, fileSystem}, nil
+	return criticalFile{directory, fileSystem, name}, nil
 }
 
 func (fileSystem *RetryingFS) List(directory string) ([]string, error) {
@@ -245,12 +251,22 @@ func (file retryingFile) Write(data []byte) (int, error) {
 type criticalFile struct {
 	vfs.File
 	fileSystem *RetryingFS
+	directory  string
 }
 
 func (file criticalFile) Write(data []byte) (int, error) {
 	byteCount, err := file.File.Write(data)
 	file.fileSystem.stopOnError(err)
 	return byteCount, nil
+}
+
+// Preallocate does nothing unless most of the free space remains. ext4 would also keep the part of a failed allocation.
+func (file criticalFile) Preallocate(offset, length int64) error {
+	usage, err := file.fileSystem.GetDiskUsage(file.directory)
+	if err == nil && usage.AvailBytes < minPreallocationRatio*uint64(length) {
+		return nil
+	}
+	return file.File.Preallocate(offset, length)
 }
 
 func (file criticalFile) Sync() error {

@@ -195,6 +195,9 @@ func (r *Replica) receiveRaft(message *raftpb.Message) {
 	case isLeaderMessage(message) && message.GetTerm() >= r.term:
 		r.endLeadership()
 		r.noteLeaderContact()
+		if !r.admitAppend(message) {
+			return
+		}
 	case kind == raftpb.MsgPreVote && message.GetTerm() > r.term:
 		r.notePreVoteRequest(message)
 		// Recovery relies on this: a candidate for term T exists only after a quorum reached T-1.

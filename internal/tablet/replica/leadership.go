@@ -34,6 +34,8 @@ type leaderState struct {
 	// batchCompletions report the results of the one batch in flight, which is the entry at batchIndex.
 	batchCompletions []func()
 	batchIndex       uint64
+	// snapshots holds the latest snapshot of each member, unless it has failed.
+	snapshots map[topology.NodeID]sentSnapshot
 
 	change *membershipChange
 	// changeIndex is that of the last proposed membership change.
@@ -64,7 +66,10 @@ func (r *Replica) Propose(command *kv.Command, complete func(kv.Result)) {
 
 func (r *Replica) startTerm() {
 	if r.leaderState == nil {
-		r.leaderState = &leaderState{responseTicks: map[topology.NodeID]uint64{}, divergedIDs: map[topology.NodeID]bool{}}
+		r.leaderState = &leaderState{
+			responseTicks: map[topology.NodeID]uint64{}, divergedIDs: map[topology.NodeID]bool{},
+			snapshots: map[topology.NodeID]sentSnapshot{},
+		}
 	}
 	// Raft has just appended the term's empty entry. A candidate's earlier entries are all stored.
 	r.leaderState.termStartIndex = r.storage.getLastID().Index + 1
@@ -120,7 +125,8 @@ func (r *Replica) advanceLeadership() {
 // entry will find. The proposals that have queued up meanwhile share that entry, its messages and its syncs.
 func (r *Replica) submitProposals() {
 	t := r.leaderState
-	if len(t.queuedProposals) == 0 || len(t.batchCompletions) > 0 || r.node.BasicStatus().LeadTransferee != raft.None {
+	if len(t.queuedProposals) == 0 || len(t.batchCompletions) > 0 || !r.mayAppend() ||
+		r.node.BasicStatus().LeadTransferee != raft.None {
 		return
 	}
 	batch := kv.NewBatch(r.storage.store, r.GetDataPrefix(), t.lastIndex+1)
@@ -139,6 +145,7 @@ func (r *Replica) submitProposals() {
 	}
 	t.lastIndex++
 	t.batchCompletions, t.batchIndex = completions, t.lastIndex
+	r.chargeAppend(len(entries[0].GetData()))
 	t.queuedProposals = slices.Delete(t.queuedProposals, 0, len(completions))
 }
 

@@ -125,7 +125,8 @@ func (r *Replica) joinPartialCopy(logCopy *raftpb.Message) *raftpb.Message {
 
 // appendLogCopy changes the log only once the copy makes it higher by Raft's election rule.
 func (r *Replica) appendLogCopy(logCopy *raftpb.Message) {
-	if !r.canAcceptLogCopy() || logCopy.GetTerm() > r.term || len(logCopy.GetEntries()) == 0 {
+	if !r.canAcceptLogCopy() || logCopy.GetTerm() > r.term || len(logCopy.GetEntries()) == 0 ||
+		!r.admitAppend(logCopy) {
 		return
 	}
 	logCopy = r.joinPartialCopy(logCopy)

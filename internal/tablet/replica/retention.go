@@ -14,6 +14,8 @@ const (
 	maxLogBytes = 64 << 20
 	// catchUpFactor multiplies both bounds while a follower needs the log after its snapshot.
 	catchUpFactor = 16
+	// The log takes 1/allowanceDivisor of Disk.GetLogAllowance unless a follower needs it.
+	allowanceDivisor = 4
 )
 
 // retention ages out request outcomes and log entries. It counts ticks, so a pause only keeps them
@@ -36,7 +38,7 @@ func (r *Replica) tickRetention() {
 			r.proposeHorizon(expiredIndex)
 		}
 	}
-	if r.exceedsLogBounds(r.storage.Truncated.Index, 1) {
+	if r.exceedsLogBounds(r.storage.Truncated.Index, 1, r.options.Disk.GetLogAllowance()/allowanceDivisor) {
 		// Dropping half makes truncations, and thus range tombstones, rare.
 		expiredIndex = max(expiredIndex, (r.storage.Truncated.Index+r.storage.Applied+1)/2)
 	}
@@ -54,28 +56,45 @@ func (r *Replica) proposeHorizon(horizon uint64) {
 }
 
 // exceedsLogBounds measures the applied entries after index.
-func (r *Replica) exceedsLogBounds(index, factor uint64) bool {
+func (r *Replica) exceedsLogBounds(index, factor, allowedBytes uint64) bool {
 	s := r.storage
 	return index < s.Applied &&
 		(s.Applied-index > factor*r.options.MaxLogEntries ||
-			s.getSlot(s.Applied).endOffset-s.getSlot(index+1).endOffset > factor*maxLogBytes)
+			s.getSlot(s.Applied).endOffset-s.getSlot(index+1).endOffset > min(factor*maxLogBytes, allowedBytes))
 }
 
-// findNeededIndex returns the highest index up to which the log can go without sending a
-// responsive follower a snapshot, or a second one.
+// findNeededIndex returns the highest index up to which the log can go without sending a snapshot, or a second one, to
+// a follower that responds and accepts entries.
 func (r *Replica) findNeededIndex() uint64 {
 	needed := r.storage.Applied
+	if r.leaderState == nil {
+		return needed
+	}
+	retainAfter := func(id topology.NodeID, index uint64) {
+		if r.isResponsive(id) && index >= r.storage.Truncated.Index &&
+			!r.exceedsLogBounds(index, catchUpFactor, r.options.Disk.GetLogAllowance()) {
+			needed = min(needed, index)
+		}
+	}
+	for id, snapshot := range r.leaderState.snapshots {
+		if snapshot.isRunning {
+			retainAfter(id, snapshot.index)
+		}
+	}
 	if !r.isLeading() {
 		return needed
 	}
-	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		index := max(progress.Match, progress.PendingSnapshot)
+	r.node.WithProgress(func(progressID uint64, _ raft.ProgressType, progress tracker.Progress) {
+		id, index := topology.NodeID(progressID), max(progress.Match, progress.PendingSnapshot)
 		if progress.State == tracker.StateProbe {
 			index = progress.Next - 1
 		}
-		if r.isResponsive(topology.NodeID(id)) && index >= r.storage.Truncated.Index &&
-			!r.exceedsLogBounds(index, catchUpFactor) {
-			needed = min(needed, index)
+		// After a change of the term, Raft takes the index of its own, later request for that of the snapshot.
+		if snapshot := r.leaderState.snapshots[id]; progress.Match < snapshot.index {
+			index = min(index, snapshot.index)
+		}
+		if r.isReceiving(id) {
+			retainAfter(id, index)
 		}
 	})
 	return needed

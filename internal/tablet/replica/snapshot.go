@@ -17,6 +17,12 @@ type snapshotRequest struct {
 	term uint64
 }
 
+// sentSnapshot is a transfer of the state at index. It stays valid when the leadership passes to another term.
+type sentSnapshot struct {
+	index     uint64
+	isRunning bool
+}
+
 // sendSnapshot defers the header to the end of Flush, when it matches what the driver will read.
 func (r *Replica) sendSnapshot(to topology.NodeID, term uint64) {
 	r.snapshotRequests = append(r.snapshotRequests, snapshotRequest{to: to, term: term})
@@ -24,6 +30,10 @@ func (r *Replica) sendSnapshot(to topology.NodeID, term uint64) {
 
 func (r *Replica) emitSnapshots() {
 	for _, request := range r.snapshotRequests {
+		if r.leaderState == nil || r.leaderState.snapshots[request.to].isRunning {
+			continue
+		}
+		r.leaderState.snapshots[request.to] = sentSnapshot{index: r.storage.Applied, isRunning: true}
 		header := SnapshotHeader{
 			LeaderTerm: request.term,
 			Last:       r.storage.getID(r.storage.Applied),
@@ -38,11 +48,41 @@ func (r *Replica) emitSnapshots() {
 
 // ReportSnapshot says whether an OutgoingSnapshot reached its recipient.
 func (r *Replica) ReportSnapshot(to topology.NodeID, isDelivered bool) {
-	status := raft.SnapshotFailure
-	if isDelivered {
-		status = raft.SnapshotFinish
+	if r.leaderState == nil {
+		return
 	}
-	r.node.ReportSnapshot(uint64(to), status)
+	if snapshots := r.leaderState.snapshots; isDelivered {
+		snapshots[to] = sentSnapshot{index: snapshots[to].index}
+		r.node.ReportSnapshot(uint64(to), raft.SnapshotFinish)
+	} else {
+		delete(snapshots, to)
+		r.node.ReportSnapshot(uint64(to), raft.SnapshotFailure)
+	}
+}
+
+// isCurrentSnapshot reports whether from is this replica's leader, and has taken the snapshot after this replica's
+// fence. Such a snapshot holds every entry that had committed before this replica started, and only committed ones.
+func (r *Replica) isCurrentSnapshot(from topology.NodeID, header SnapshotHeader) bool {
+	return from == r.leaderID && r.ownFenceTerm != 0 && r.ownFenceTerm <= header.LeaderTerm && header.LeaderTerm <= r.term
+}
+
+// DiscardForSnapshot deletes a replica beside which a snapshot does not fit, unless it may hold the only copy of an
+// entry. The leader's next message creates an empty one, as on a new disk. The snapshot ends with a committed entry
+// that this replica has never acknowledged, so a quorum of other members holds that entry and all before it.
+func (r *Replica) DiscardForSnapshot(from topology.NodeID, header SnapshotHeader) (isDiscarded bool, err error) {
+	if err := r.processReady(); err != nil {
+		return false, err
+	}
+	last := r.storage.getLastID()
+	if r.isCurrentSnapshot(from, header) && last.Index < header.Last.Index && last.isBefore(header.Last) &&
+		!r.storage.hasDiverged && !r.conflictsWithSnapshot(header) {
+		r.options.Logger.Warn(
+			"deleting an outdated replica, because the leader's snapshot does not fit beside it",
+			"last_index", last.Index, "snapshot_index", header.Last.Index,
+		)
+		r.isRemoved = true
+	}
+	return r.isRemoved, nil
 }
 
 // InstallSnapshot offers the data that the driver has written under a new, non-zero generation.
@@ -52,10 +92,15 @@ func (r *Replica) InstallSnapshot(from topology.Peer, header SnapshotHeader, gen
 		return err
 	}
 	r.addresses[from.ID] = from.Address
+	term := header.LeaderTerm
+	if r.isCurrentSnapshot(from.ID, header) {
+		// Each start of any member ends the term, and Raft would ignore a snapshot of an earlier one.
+		term = r.term
+	}
 	r.stagedSnapshot = &stagedSnapshot{header: header, generation: generation}
 	r.receiveRaft(&raftpb.Message{
 		Type: raftpb.MsgSnap.Enum(), From: new(uint64(from.ID)), To: new(uint64(r.options.Self.ID)),
-		Term: &header.LeaderTerm, Snapshot: buildSnapshot(header.Last, header.Membership),
+		Term: &term, Snapshot: buildSnapshot(header.Last, header.Membership),
 	})
 	err := r.processReady()
 	r.stagedSnapshot = nil

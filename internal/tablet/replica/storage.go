@@ -87,6 +87,19 @@ func ReadDataPrefix(source kv.Source, prefix kv.Prefix) (dataPrefix kv.Prefix, a
 	return GetDataPrefix(prefix, stored.Generation), stored.Applied, err
 }
 
+// FindAppliedEntries returns the keys of the log entries that the stored replica under prefix can lose, or nil. The
+// last applied entry stays, because loadStorage needs its term.
+func FindAppliedEntries(source kv.Source, prefix kv.Prefix) (start, end []byte, err error) {
+	if !IsStored(source, prefix) {
+		return nil, nil, nil
+	}
+	stored, err := codec.Decode[record](source.Get(prefix.AppendTag(recordTag)))
+	if err != nil || stored.Applied <= stored.Truncated.Index {
+		return nil, nil, err
+	}
+	return prefix.AppendTag(logTag), prefix.AppendTag(logTag).AppendNumber(stored.Applied), nil
+}
+
 // HasTombstone reports whether a replica under prefix was once removed from its tablet.
 func HasTombstone(source kv.Source, prefix kv.Prefix) bool {
 	return source.Get(prefix.AppendTag(tombstoneTag)) != nil
@@ -108,14 +121,24 @@ func loadStorage(store kv.Store, prefix kv.Prefix) (*storage, error) {
 	deleteRangeUnlessEmpty(store, s.getDataPrefix().GetEnd(), prefix.AppendTag(dataTag+1))
 	isIntact := true
 	store.Scan(s.encodeLogKey(s.Truncated.Index+1), prefix.AppendTag(logTag+1), func(key, value []byte) bool {
-		isIntact = len(value) >= entryHeaderSize && binary.BigEndian.Uint64(key[len(key)-8:]) == s.getLastID().Index+1
-		if isIntact {
+		switch index := binary.BigEndian.Uint64(key[len(key)-8:]); {
+		case len(value) < entryHeaderSize:
+			isIntact = false
+		case index == s.getLastID().Index+1:
 			s.appendSlot(binary.BigEndian.Uint64(value), len(value), nil)
+		case len(s.slots) == 0 && index <= s.Applied:
+			// A start on a full disk has deleted the result of FindAppliedEntries.
+			s.Truncated = EntryID{Term: binary.BigEndian.Uint64(value), Index: index}
+		default:
+			isIntact = false
 		}
 		return isIntact
 	})
 	if last := s.getLastID().Index; !isIntact || last < s.Commit {
 		return nil, errkind.Corrupt.Errorf("log entry %d is missing; the commit index is %d", last+1, s.Commit)
+	}
+	if key := s.encodeLogKey(s.Truncated.Index); store.Get(key) != nil {
+		store.Delete(key)
 	}
 	s.hasDiverged = store.Get(prefix.AppendTag(divergedTag)) != nil
 	return s, s.loadHistory()
