@@ -39,6 +39,10 @@ func TestColdStartWithFiveOfEightServers(t *testing.T) {
 	require.ErrorContains(t, err, remedy)
 	requireFailure(t, c.newAdminCommand("node", "declare-lost", "--risk-losing-writes", c.metadataNames[0]),
 		"HOST:PORT")
+	// One mistyped address voids the whole declaration.
+	requireFailure(t, c.newAdminCommand(append([]string{"node", "declare-lost", "--risk-losing-writes",
+		c.nodes[c.gatewayNames[0]].S3Address}, absent...)...), "no node has the address")
+	requireFailure(t, c.newAdminCommand("status"), remedy)
 	// The command learns of the other servers from its only seed that runs.
 	c.setAdminSeeds(c.metadataNames[:4]...)
 	report := decodeJSON[recoveryadmin.LossReport](t,

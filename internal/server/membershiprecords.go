@@ -116,6 +116,10 @@ func (node *process) confirmRootMembership(ctx context.Context, host *tablet.Hos
 		records.setRootResult(tablet.Membership{}, nil)
 		return nil
 	}
+	host.LimitLossDeclarations(func(address string) bool {
+		hasAddress := func(other cluster.Node) bool { return other.Address == address }
+		return len(storedMap.ListNodes(hasAddress)) > 0 || len(node.cluster.GetMap().ListNodes(hasAddress)) > 0
+	})
 	poll := &witnessPoll{
 		storedMap: storedMap, appliedIndex: appliedIndex, witnesses: voterplan.ListRootWitnesses(storedMap),
 		seeds: node.settings.Seeds, file: node.agent.rootFile, announced: node.restore.addresses,

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 
+	"restripe/internal/base/errkind"
 	"restripe/internal/base/topology"
 	"restripe/internal/rpc"
 	"restripe/internal/tablet/kv"
@@ -93,6 +95,26 @@ func (host *Host) ViewStoredState(id ID, read func(reader Reader, appliedIndex u
 // HasLossDeclaration reports whether DeclareLost has reached the host since its start.
 func (host *Host) HasLossDeclaration() bool { return host.hasLossDeclaration.Load() }
 
+// LimitLossDeclarations makes the host refuse a declaration with an address that is neither that of a member of its
+// tablets nor satisfies isNodeAddress.
+func (host *Host) LimitLossDeclarations(isNodeAddress func(string) bool) {
+	host.isNodeAddress.Store(&isNodeAddress)
+}
+
+func (host *Host) isUnknownAddress(address string) bool {
+	isNodeAddress := host.isNodeAddress.Load()
+	if isNodeAddress == nil || (*isNodeAddress)(address) {
+		return false
+	}
+	return !slices.ContainsFunc(host.listDrivers(), func(d *driver) bool {
+		status := d.status.Load()
+		return slices.ContainsFunc(
+			slices.Concat(status.Membership.Peers, status.AbsentVoters),
+			func(peer topology.Peer) bool { return peer.Address == address },
+		)
+	})
+}
+
 // DeleteTombstones durably forgets the replicas that were removed from the host. It must precede a change of the
 // restore epoch, because the membership indexes of different epochs cannot be compared.
 func (host *Host) DeleteTombstones() error {
@@ -124,6 +146,9 @@ func (host *Host) receiveLossDeclaration(
 ) (recoveries []PendingRecovery, err error) {
 	if err := wire.CheckFormat(request.Format); err != nil {
 		return nil, err
+	}
+	if index := slices.IndexFunc(request.Declaration.Addresses, host.isUnknownAddress); index >= 0 {
+		return nil, errkind.NotFound.Errorf("no node has the address %s", request.Declaration.Addresses[index])
 	}
 	if len(request.Declaration.Addresses) > 0 {
 		host.hasLossDeclaration.Store(true)

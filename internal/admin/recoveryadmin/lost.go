@@ -14,6 +14,7 @@ import (
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/audit"
 	"restripe/internal/control/coordinator/clusterstate"
+	"restripe/internal/metadata"
 	"restripe/internal/rpc"
 	"restripe/internal/tablet"
 )
@@ -38,6 +39,10 @@ type lossBroadcast struct {
 	isKnown  map[string]bool
 	report   LossReport
 	failures []error
+	// refusal is the error of a server that knows no node with a declared address. It is void if isConfirmed, which
+	// means that a recovering replica of the root, with a newer map, has accepted the declaration.
+	refusal     error
+	isConfirmed bool
 }
 
 // DeclareLost lets the recoveries that are running go ahead without the lost servers, and returns once every tablet has
@@ -98,6 +103,9 @@ func (broadcast *lossBroadcast) sendAndWait(ctx context.Context, addresses []str
 	if len(broadcast.failures) > 0 {
 		return broadcast.failures[0]
 	}
+	if !broadcast.isConfirmed {
+		return broadcast.refusal
+	}
 	return nil
 }
 
@@ -118,6 +126,8 @@ func (broadcast *lossBroadcast) sendTo(ctx context.Context, address string) {
 		switch report := &broadcast.report; {
 		case err == nil:
 			report.ReachedServers = append(report.ReachedServers, address)
+		case errors.Is(err, errkind.NotFound):
+			report.UnreachedServers, broadcast.refusal = append(report.UnreachedServers, address), err
 		case errors.Is(err, errkind.Unavailable) || callCtx.Err() != nil:
 			report.UnreachedServers = append(report.UnreachedServers, address)
 		default:
@@ -136,6 +146,7 @@ func (broadcast *lossBroadcast) addRecovery(ctx context.Context, recovery tablet
 	}) {
 		broadcast.report.RecoveringTablets = append(broadcast.report.RecoveringTablets, recovery.Tablet)
 	}
+	broadcast.isConfirmed = broadcast.isConfirmed || recovery.Tablet == metadata.RootTablet
 	for _, member := range recovery.Members {
 		broadcast.sendTo(ctx, member.Address)
 	}
