@@ -119,7 +119,7 @@ func ReadPartialShares(reader tablet.Reader) (map[bucketmeta.BucketID]PartialSha
 		}
 		share := PartialShare{Ranges: bucket.listSoleRanges()}
 		for _, keys := range share.Ranges {
-			hasRecords, err := hasKeyRecords(reader, id, keys)
+			_, hasRecords, err := findFirstKey(reader, id, keys)
 			if err != nil {
 				return false, err
 			}
@@ -130,21 +130,4 @@ func ReadPartialShares(reader tablet.Reader) (map[bucketmeta.BucketID]PartialSha
 		shares[id] = share
 		return true, nil
 	})
-}
-
-func hasKeyRecords(
-	reader tablet.Reader,
-	bucket bucketmeta.BucketID,
-	keys keyspace.KeyRange,
-) (hasRecords bool, err error) {
-	for _, prefix := range keyTables {
-		err := scanKeyTable(reader, prefix, bucket, keys, nil, func(tablet.Record) bool {
-			hasRecords = true
-			return false
-		})
-		if err != nil || hasRecords {
-			return hasRecords, err
-		}
-	}
-	return false, nil
 }

@@ -56,6 +56,8 @@ type BatchRequest struct {
 	IsTail bool
 	// InitialSlots is the argument of marker.limitToSlots.
 	InitialSlots keyspace.SlotSet
+	// MaySkipKey permits a batch without keys, which begins at an oversized one. It needs level 5.
+	MaySkipKey bool `cbor:",omitempty"`
 }
 
 func (request BatchRequest) selectRegion(reader tablet.Reader) (region keyspace.Region, err error) {
@@ -66,6 +68,15 @@ func (request BatchRequest) selectRegion(reader tablet.Reader) (region keyspace.
 		}
 	}
 	region.Keys, err = selectLeadingKeys(reader, request.Bucket, region.Keys, maxBatchRecords)
+	// A batch ends before the key at which it reaches its limits, unless that is its first.
+	if err != nil || !request.MaySkipKey || region.Keys != keyspace.NewSingleKeyRange(region.Keys.Start) ||
+		!region.Slots.HasKey(region.Keys.Start) {
+		return region, err
+	}
+	isOversized, err := isKeyOversized(reader, request.Bucket, region.Keys.Start)
+	if isOversized {
+		region.Keys.End = region.Keys.Start
+	}
 	return region, err
 }
 
@@ -87,6 +98,9 @@ func SendBatch(
 		return bucketmeta.SentBatch{}, err
 	}
 	sent := bucketmeta.SentBatch{Region: batch.Region}
+	if batch.Region.IsEmpty() {
+		return sent, nil
+	}
 	chunk := Chunk{BatchID: id, Region: batch.Region, ConfigurationEpoch: batch.ConfigurationEpoch}
 	for cursor := []byte(nil); !chunk.IsLast; {
 		// The records no longer change, so this read needs no confirmation.

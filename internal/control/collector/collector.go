@@ -145,6 +145,7 @@ func expireRecords(ctx context.Context, leader *tablet.Leader, cutoffs metadata.
 		metadata.CorrectFutureTimes(ctx, leader),
 		metadata.ExpireUploads(ctx, leader, cutoffs),
 		metadata.ExpirePins(ctx, leader, cutoffs.Lease),
+		metadata.CollectStaleIndexes(ctx, leader),
 	)
 }
 

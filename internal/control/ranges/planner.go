@@ -226,11 +226,21 @@ func (planner *planner) fetchIdleBucket(ctx context.Context, id bucketmeta.Bucke
 	return bucket, err
 }
 
+// beginTransfer omits a transfer that would not serve its reason, and that a merge would therefore undo without end.
 func (planner *planner) beginTransfer(
 	ctx context.Context, bucket bucketmeta.Bucket, region keyspace.Region, destination tablet.ID,
 	reason bucketmeta.TransferReason,
 ) error {
-	_, err := bucketmeta.BeginTransfer.Call(ctx, planner.cluster.Router, metadata.RootTablet,
+	inspection, err := tablet.ViewUnconfirmed(planner.leader, func(reader tablet.Reader) (metadata.KeyInspection, error) {
+		return metadata.ReadKeyInspection(reader, metadata.InspectionRequest{Bucket: bucket.ID, Keys: region.Keys})
+	})
+	if err != nil {
+		return err
+	}
+	if !inspection.HasMovableKey && (inspection.HasOversizedKey || reason == bucketmeta.SizeSplit) {
+		return errNoTransfer
+	}
+	_, err = bucketmeta.BeginTransfer.Call(ctx, planner.cluster.Router, metadata.RootTablet,
 		bucketmeta.TransferRequest{
 			Name: bucket.Name, ID: bucket.ID, Keys: region.Keys, Slots: region.Slots, Destination: destination,
 			Reason: reason,

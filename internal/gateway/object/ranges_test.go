@@ -64,6 +64,10 @@ func TestRanges(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) { test(t, c) })
 	}
+	// These leave large buckets, which would attract the splits of the others.
+	t.Run("AbandonedDeletion", func(t *testing.T) { testTransferOutlastsAnAbandonedDeletion(t, c) })
+	t.Run("OversizedKey", func(t *testing.T) { testOversizedKeyStaysWithItsOwner(t, c) })
+	t.Run("OversizedKeyInAConversion", func(t *testing.T) { testOversizedKeyIsConvertedInPlace(t, c) })
 }
 
 func (c *rangeCluster) setSplitObjects(t *testing.T, splitCount int64) {

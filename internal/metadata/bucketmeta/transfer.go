@@ -232,7 +232,7 @@ func BeginBatch(
 	})
 }
 
-// SentBatch describes a batch that its destination owns.
+// SentBatch describes a batch that its destination owns. An empty Region begins at a key that stays with the source.
 type SentBatch struct {
 	Region      keyspace.Region
 	RecordCount int64
@@ -242,11 +242,25 @@ type SentBatch struct {
 func EndBatch(ctx context.Context, root *tablet.Leader, sending TransferState, batch SentBatch) (TransferState, error) {
 	return advanceTransfer(ctx, root, sending, func(_ *tablet.Transaction, state *TransferState) error {
 		state.Bucket.Directory.Version++
-		state.Bucket.Directory.AssignRegion(batch.Region, state.Transfer.Destination)
+		if batch.Region.IsEmpty() {
+			state.Transfer.omitKey(batch.Region.Keys.Start)
+		} else {
+			state.Bucket.Directory.AssignRegion(batch.Region, state.Transfer.Destination)
+		}
 		state.Transfer.Step = DeletingBatch
 		state.Transfer.RecordCount += batch.RecordCount
 		return nil
 	})
+}
+
+// omitKey takes the first key that the source has yet to send. A conversion ends before it, because its other sources
+// still have earlier keys.
+func (transfer *Transfer) omitKey(key string) {
+	if keys := &transfer.Region.Keys; transfer.Reason == Conversion && keys.Start < key {
+		keys.End = key
+	} else {
+		keys.Start = keyspace.NewSingleKeyRange(key).End
+	}
 }
 
 // FinishBatch takes a transfer whose source has deleted its copies. It ends the transfer after its last batch.
@@ -256,7 +270,7 @@ func FinishBatch(ctx context.Context, root *tablet.Leader, ended TransferState) 
 		transfer.Step = BeginningBatch
 		switch {
 		case transfer.Reason != TailSplit && !directory.FindFirstRegion(transfer.Region, transfer.Source).IsEmpty():
-		case transfer.Reason == Conversion:
+		case transfer.Reason == Conversion && !transfer.Region.IsEmpty():
 			transfer.Source = directory.findNextOwner(transfer.Region.Keys, transfer.Source, transfer.Destination)
 		default:
 			transfer.Source = 0

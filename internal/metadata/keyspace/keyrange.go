@@ -42,6 +42,9 @@ func (keys KeyRange) String() string {
 	return fmt.Sprintf("from %q to %q", keys.Start, keys.End)
 }
 
+// NewSingleKeyRange returns the range that has only key.
+func NewSingleKeyRange(key string) KeyRange { return KeyRange{Start: key, End: key + "\x00"} }
+
 // NewPrefixRange returns the keys that begin with prefix.
 func NewPrefixRange(prefix string) KeyRange {
 	return KeyRange{Start: prefix, End: string(table.GetPrefixEnd([]byte(prefix)))}
