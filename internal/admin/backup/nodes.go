@@ -101,14 +101,33 @@ func inspectSeeds(ctx context.Context, client *rpc.Client, addresses []string) (
 	}
 }
 
-// findNodes returns the seeds, and those nodes of the backup and of the announcements that answer.
-func findNodes(ctx context.Context, client *rpc.Client, seeds nodeSet, backupNodes []cluster.Node) (nodeSet, error) {
+// findJoinedAddresses returns those of addresses at which a node answers that has joined a cluster.
+func findJoinedAddresses(ctx context.Context, client *rpc.Client, addresses []string) (joined []string) {
+	nodes := nodeSet{}
+	// A deployed node need not run. findNodes reports a duplicate.
+	_ = inspectNodes(ctx, client, addresses, nodes)
+	for _, node := range nodes {
+		if node.Disk.HasJoined {
+			joined = append(joined, node.Info.Address)
+		}
+	}
+	return joined
+}
+
+// findNodes returns the seeds, and those nodes of the backup, the announcements and deployedAddresses that answer.
+// A running node announces itself only to the seeds of its start, all of which may be gone.
+func findNodes(
+	ctx context.Context, client *rpc.Client, seeds nodeSet, backupNodes []cluster.Node, deployedAddresses []string,
+) (nodeSet, error) {
 	var addresses []string
 	for _, node := range backupNodes {
 		if node.State != cluster.NodeReplaced {
 			addresses = append(addresses, node.Address)
 		}
 	}
+	isListed := func(address string) bool { return slices.Contains(addresses, address) }
+	laterAddresses := findJoinedAddresses(ctx, client, slices.DeleteFunc(slices.Clone(deployedAddresses), isListed))
+	addresses = append(addresses, laterAddresses...)
 	nodes, isInspected := maps.Clone(seeds), map[string]bool{}
 	// A node may have announced itself only to a metadata server that is not among seeds.
 	for {

@@ -2,8 +2,10 @@ package recoveryadmin
 
 import (
 	"context"
+	"path/filepath"
 
 	"restripe/internal/admin/backup"
+	"restripe/internal/admin/deploy"
 	"restripe/internal/base/keyring"
 )
 
@@ -31,6 +33,9 @@ func (client *Client) RestoreMetadata(
 	}
 	options := backup.RestoreOptions{
 		ClusterID: client.ClusterID, Seeds: client.Seeds, MasterKeys: masters, RestoreRisks: risks,
+	}
+	if options.DeployedAddresses, err = deploy.ListStorageAddresses(filepath.Dir(client.CredentialsFile)); err != nil {
+		return nil, err
 	}
 	report, err := opened.Restore(ctx, client.Cluster.RPC, options)
 	if err != nil {
