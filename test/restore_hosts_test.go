@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/admin/backup"
 	"restripe/internal/config"
 )
 
@@ -38,6 +39,6 @@ func TestRestoreOntoANewHostFindsLaterNodes(t *testing.T) {
 	c.setAdminSeeds(seed)
 	c.replaceDisks(seed)
 	c.startNodes(seed)
-	c.runAdminCommand("metadata", "restore", backupDirectory, "--risk-losing-writes")
-	c.waitUntilUp(name)
+	output := c.runAdminCommand("metadata", "restore", backupDirectory, "--risk-losing-writes", "--json")
+	require.Equal(t, len(c.storageNames)+2, decodeJSON[backup.RestoreReport](t, output).NodeCount)
 }
