@@ -10,6 +10,7 @@ import (
 	"crypto/rand"
 	"maps"
 	"regexp"
+	"sync/atomic"
 	"time"
 
 	"restripe/internal/base/codec"
@@ -114,3 +115,27 @@ func GetCustomer(ctx context.Context) string {
 	customer, _ := ctx.Value(customerKey{}).(string)
 	return customer
 }
+
+// BucketClaim is the bucket that a request names. It is confirmed once the request has found that its customer owns it.
+type BucketClaim struct {
+	name        string
+	isConfirmed atomic.Bool
+}
+
+type bucketClaimKey struct{}
+
+// WithBucketClaim returns a context in which ConfirmBucket confirms the claim to the bucket name.
+func WithBucketClaim(ctx context.Context, name string) (context.Context, *BucketClaim) {
+	claim := &BucketClaim{name: name}
+	return context.WithValue(ctx, bucketClaimKey{}, claim), claim
+}
+
+// ConfirmBucket records that the customer of ctx owns the bucket name.
+func ConfirmBucket(ctx context.Context, name string) {
+	if claim, exists := ctx.Value(bucketClaimKey{}).(*BucketClaim); exists && claim.name == name {
+		claim.isConfirmed.Store(true)
+	}
+}
+
+// IsConfirmed is false for a nil claim.
+func (claim *BucketClaim) IsConfirmed() bool { return claim != nil && claim.isConfirmed.Load() }

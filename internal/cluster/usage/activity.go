@@ -9,12 +9,16 @@ import (
 )
 
 const (
-	// activityTable is a table of the root tablet. The empty bucket name stands for the requests without a bucket.
+	// activityTable is a table of the root tablet. The empty bucket name stands for the activity without a bucket.
 	activityTable table.Table[Activity] = 0xc5 // day, customer, zero byte, bucket
 	// activityLockKey serializes the transactions on activityTable.
 	activityLockKey = "usage"
 	// RetentionDays is how many days of Activity the root keeps, which covers three billing months.
 	RetentionDays = 100
+
+	// maxCustomerRecords bounds the records of one customer and day. It is twice the limit of its buckets, which it can
+	// delete and create without end.
+	maxCustomerRecords = 20_000
 
 	secondsPerDay = 24 * 60 * 60
 	dayKeySize    = 8
@@ -72,18 +76,57 @@ func (key DailyKey) encodeKey() []byte {
 	return append(newDayPrefix(key.Day), key.Customer+"\x00"+key.Bucket...)
 }
 
-// addRecords requires records with distinct keys.
+// addRecords adds the activity of a customer's buckets beyond maxCustomerRecords to the record without a bucket. It
+// requires activityLockKey.
 func addRecords(transaction *tablet.Transaction, records []DailyRecord) error {
+	limiter := recordLimiter{transaction.GetUnconditionalReader(), map[DailyKey]int{}}
+	sums := make(map[DailyKey]Activity, len(records))
 	for _, record := range records {
-		key := record.Key.encodeKey()
-		stored, _, err := activityTable.Get(transaction, key)
+		key, err := limiter.selectKey(record.Key)
 		if err != nil {
 			return err
 		}
-		stored.AddActivity(record.Activity)
-		activityTable.Put(transaction, key, stored)
+		record.Activity.AddActivity(sums[key])
+		sums[key] = record.Activity
+	}
+	for key, sum := range sums {
+		stored, _, err := activityTable.Get(transaction, key.encodeKey())
+		if err != nil {
+			return err
+		}
+		stored.AddActivity(sum)
+		activityTable.Put(transaction, key.encodeKey(), stored)
 	}
 	return nil
+}
+
+// recordLimiter serves one transaction.
+type recordLimiter struct {
+	reader tablet.Reader
+	// recordCounts has the stored and the admitted records, by a key without a bucket.
+	recordCounts map[DailyKey]int
+}
+
+// selectKey returns key if its record exists or may be added, and otherwise key without its bucket.
+func (limiter recordLimiter) selectKey(key DailyKey) (DailyKey, error) {
+	version, err := activityTable.GetVersion(limiter.reader, key.encodeKey())
+	if err != nil || version != 0 || key.Bucket == "" {
+		return key, err
+	}
+	customerKey := DailyKey{Day: key.Day, Customer: key.Customer}
+	recordCount, isCounted := limiter.recordCounts[customerKey]
+	if !isCounted {
+		prefix := activityTable.NewKey(customerKey.encodeKey())
+		err = limiter.reader.Scan(prefix, table.GetPrefixEnd(prefix), func(_, _ []byte, _ uint64) (bool, error) {
+			recordCount++
+			return recordCount < maxCustomerRecords, nil
+		})
+	}
+	limiter.recordCounts[customerKey] = recordCount + 1
+	if recordCount >= maxCustomerRecords {
+		return customerKey, err
+	}
+	return key, err
 }
 
 func readRecords(reader tablet.Reader, request ActivityRequest) (records []DailyRecord, err error) {

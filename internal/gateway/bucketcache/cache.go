@@ -72,6 +72,7 @@ func (cache *Cache) FetchBucket(ctx context.Context, name string) (bucketmeta.Bu
 	if bucket.Owner != access.GetCustomer(ctx) {
 		return bucketmeta.Bucket{}, access.ErrForeignBucket.Errorf("bucket %q belongs to another customer", name)
 	}
+	access.ConfirmBucket(ctx, name)
 	return bucket, nil
 }
 
@@ -79,6 +80,7 @@ func (cache *Cache) FetchBucket(ctx context.Context, name string) (bucketmeta.Bu
 func (cache *Cache) GetBucket(ctx context.Context, name string) (bucketmeta.Bucket, error) {
 	cache.noteRequest(ctx)
 	if bucket, isCached := cache.records.Get(name); isCached && bucket.Owner == access.GetCustomer(ctx) {
+		access.ConfirmBucket(ctx, name)
 		return bucket, nil
 	}
 	return cache.FetchBucket(ctx, name)

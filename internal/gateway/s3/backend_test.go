@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"restripe/internal/base/datakey"
+	"restripe/internal/cluster/access"
 	"restripe/internal/gateway/object"
 	"restripe/internal/gateway/writepath"
 	"restripe/internal/metadata"
@@ -166,7 +167,8 @@ func (body downloadBody) WriteTo(writer io.Writer) (int64, error) {
 }
 func (downloadBody) Close() error { return nil }
 
-func (backend *memoryBackend) GetObject(_ context.Context, request object.GetRequest) (*object.Download, error) {
+func (backend *memoryBackend) GetObject(ctx context.Context, request object.GetRequest) (*object.Download, error) {
+	access.ConfirmBucket(ctx, request.Bucket)
 	stored, err := backend.findObject(request.Bucket, request.Key)
 	if err != nil {
 		return nil, err
@@ -207,7 +209,8 @@ func selectPage(entries []metadata.ListEntry, query metadata.ListQuery) metadata
 	return metadata.ListPage{Entries: selected[:min(len(selected), query.Limit)], IsTruncated: len(selected) > query.Limit}
 }
 
-func (backend *memoryBackend) ListObjects(_ context.Context, bucket string, query metadata.ListQuery) (metadata.ListPage, error) {
+func (backend *memoryBackend) ListObjects(ctx context.Context, bucket string, query metadata.ListQuery) (metadata.ListPage, error) {
+	access.ConfirmBucket(ctx, bucket)
 	var entries []metadata.ListEntry
 	err := backend.updateBucket(bucket, func(objects map[string]memoryObject) error {
 		for key, stored := range objects {

@@ -111,6 +111,9 @@ func TestOutcomeNamesOnlyExistingBuckets(t *testing.T) {
 		outcome := <-outcomes
 		require.Equal(t, []string{testCustomer, expected}, []string{outcome.Customer, outcome.Bucket}, target)
 	}
+	// F780: this answer precedes any lookup of the bucket.
+	fixture.requireError(apierror.NoSuchUpload, rawRequest{method: http.MethodDelete, target: "/absent/key?uploadId=x"})
+	require.Empty(t, (<-outcomes).Bucket)
 	fixture.sendBytes(http.MethodGet, "GET /bucket HTTP/1.1\r\nHost: localhost\r\n\r\n")
 	require.Empty(t, (<-outcomes).Customer)
 }

@@ -19,7 +19,7 @@ const StatusClientDisconnected = 499
 type Outcome struct {
 	Method string
 	Status int
-	// Customer is empty unless the signature was valid. Bucket is empty unless the response shows that Customer has it.
+	// Customer is empty unless the signature was valid. Bucket is empty unless the request has found that Customer has it.
 	Customer, Bucket string
 	// IsObjectRead is true for an authorized GetObject.
 	IsObjectRead bool
@@ -57,6 +57,10 @@ func (call *call) getBilledBucket() (customer, bucket string) {
 	if request.Caller.GetSignature() == nil {
 		return "", ""
 	}
+	if !call.bucketClaim.IsConfirmed() {
+		return request.Caller.GetKey().Customer, ""
+	}
+	// The backend may have found the cached record of a deleted bucket.
 	switch status := call.getRecordedStatus(); status {
 	case http.StatusNotFound, http.StatusPreconditionFailed, http.StatusRequestedRangeNotSatisfiable:
 		if response.Summary.ErrorCode != apierror.NoSuchBucket.Name {

@@ -16,6 +16,7 @@ import (
 
 	"restripe/internal/base/budget"
 	"restripe/internal/base/timing"
+	"restripe/internal/cluster/access"
 	"restripe/internal/gateway/s3/auth"
 	"restripe/internal/gateway/s3/bucketapi"
 	"restripe/internal/gateway/s3/exchange"
@@ -40,7 +41,8 @@ const (
 )
 
 // Backend is the object store behind the S3 API. Its methods are called concurrently, with validated names.
-// They reach only the buckets of access.GetCustomer(ctx), and fail with access.ErrForeignBucket on any other.
+// They reach only the buckets of access.GetCustomer(ctx), and fail with access.ErrForeignBucket on any other. They call
+// access.ConfirmBucket for each that they find.
 // The outermost errkind.Kind of a returned error selects the S3 error code.
 type Backend interface {
 	bucketapi.Backend
@@ -121,6 +123,8 @@ type call struct {
 	trace    *timing.Trace
 	// route is the zero value until one has been found.
 	route route
+	// bucketClaim is nil until the request is admitted.
+	bucketClaim *access.BucketClaim
 }
 
 func (handler *handler) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Request) {
@@ -179,6 +183,7 @@ func (handler *handler) admitAndDispatch(call *call) error {
 	if err := request.Caller.WaitForRequestRate(request.Context); err != nil {
 		return err
 	}
+	request.Context, call.bucketClaim = access.WithBucketClaim(request.Context, request.Bucket)
 	request.Context = routing.WithAttemptCheck(request.Context, call.checkAttempt)
 	queue := handler.selectQueue(call)
 	releaseSlot, err := call.waitInQueue(queue)

@@ -91,6 +91,9 @@ func createBucket(transaction *tablet.Transaction, bucket Bucket) (struct{}, err
 	case err == nil:
 		err = incrementBucketCount(transaction, bucket.Owner)
 	}
+	if err == nil && bucket.Configuration.countChargedBytes() > 0 {
+		err = checkConfigurationBytes(transaction, bucket, 0)
+	}
 	bucket.CreatedAt = transaction.GetTime()
 	bucketTable.Put(transaction, []byte(bucket.Name), bucket)
 	indexBucket(transaction, bucket)

@@ -1,6 +1,7 @@
 package bucketmeta
 
 import (
+	"context"
 	"reflect"
 
 	"restripe/internal/base/datakey"
@@ -82,6 +83,8 @@ type ConfigurationChange struct {
 	Values Configuration
 	// RequiresNoDefaultRetention is set for a caller that may not remove one.
 	RequiresNoDefaultRetention bool `cbor:",omitempty"`
+	// QuotaBytes, unless it is 0, is the owner's quota, which also bounds its large configurations.
+	QuotaBytes int64 `cbor:",omitempty"`
 }
 
 // ApplyChange fails with ErrInvalidBucketState if the result has Object Lock without versioning.
@@ -134,6 +137,16 @@ type ChangeRequest struct {
 
 func (request ChangeRequest) getLockKey() string { return Bucket{Name: request.Name}.getLockKey() }
 
+func serveChange(
+	ctx context.Context, leader *tablet.Leader, id tablet.RequestID, request ChangeRequest,
+) (Bucket, error) {
+	return runWithBucketIndexes(ctx, leader, func() (Bucket, error) {
+		return tablet.Update(ctx, leader, id, request.getLockKey(), func(transaction *tablet.Transaction) (Bucket, error) {
+			return withSpaceCheck(recordChange)(transaction, request)
+		})
+	})
+}
+
 func recordChange(transaction *tablet.Transaction, request ChangeRequest) (Bucket, error) {
 	bucket, err := getBucketWithID(transaction, request.Name, request.ID)
 	if err != nil {
@@ -145,6 +158,15 @@ func recordChange(transaction *tablet.Transaction, request ChangeRequest) (Bucke
 	previous := bucket.Configuration
 	if bucket.Configuration, err = request.ApplyChange(previous); err != nil {
 		return bucket, err
+	}
+	isGrowing := bucket.Configuration.countChargedBytes() > previous.countChargedBytes()
+	if isGrowing && (request.Field == LifecycleField || request.Field == TagsField) {
+		if err := rewriteBucketCount(transaction, bucket.Owner); err != nil {
+			return bucket, err
+		}
+		if err := checkConfigurationBytes(transaction, bucket, request.QuotaBytes); err != nil {
+			return bucket, err
+		}
 	}
 	if request.Field.isCopiedToTablets() && !reflect.DeepEqual(previous, bucket.Configuration) {
 		bucket.ConfigurationEpoch, bucket.IsChanging = bucket.ConfigurationEpoch+1, true

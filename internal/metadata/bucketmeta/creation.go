@@ -63,6 +63,14 @@ func incrementBucketCount(transaction *tablet.Transaction, owner string) error {
 	return nil
 }
 
+func rewriteBucketCount(transaction *tablet.Transaction, owner string) error {
+	bucketCount, err := countBuckets(transaction, owner)
+	if err == nil {
+		bucketCountTable.Put(transaction, []byte(owner), bucketCount)
+	}
+	return err
+}
+
 // decrementBucketCount leaves an absent count absent, because the index may be incomplete.
 func decrementBucketCount(transaction *tablet.Transaction, owner string) error {
 	bucketCount, exists, err := bucketCountTable.Get(transaction, []byte(owner))

@@ -45,7 +45,7 @@ func RegisterHandlers(host *tablet.Host) {
 	handleUpdate(host, AdvanceCreationEpoch, incrementCreationEpoch)
 	CreateBucket.Handle(host, ServeCreateBucket)
 	handleUpdate(host, AdvanceDeletion, ApplyDeletionStep)
-	handleUpdate(host, BeginChange, withSpaceCheck(recordChange))
+	BeginChange.Handle(host, serveChange)
 	handleUpdate(host, EndChange, withSpaceCheck(recordChangeEnd))
 	handleUpdate(host, BeginTransfer, withSpaceCheck(ApplyTransferRequest))
 	GetBucketByID.Handle(host, serveIndexedView(getBucketByID))

@@ -11,8 +11,13 @@ import (
 func (handler Handler) changeConfiguration(
 	request *exchange.Request, field bucketmeta.ConfigurationField, values bucketmeta.Configuration,
 ) error {
-	return handler.backend.ChangeConfiguration(
-		request.Context, request.Bucket, bucketmeta.ConfigurationChange{Field: field, Values: values})
+	change := bucketmeta.ConfigurationChange{Field: field, Values: values}
+	if field == bucketmeta.LifecycleField || field == bucketmeta.TagsField {
+		// A raised quota takes effect at once.
+		request.Caller.RefreshKey(request.Context)
+		change.QuotaBytes = request.Caller.GetKey().Limits.QuotaBytes
+	}
+	return handler.backend.ChangeConfiguration(request.Context, request.Bucket, change)
 }
 
 // GetBucketVersioning serves the S3 operation of that name.
