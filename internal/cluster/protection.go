@@ -52,19 +52,27 @@ func (current *Config) GetProtectionRecord() ProtectionRecord {
 	}
 }
 
-// AdoptProtectionRecords applies the newest of records to the configuration of a backup, unless the backup is newer.
-// It must precede the change of Restore.Epoch.
+// AdoptProtectionRecords applies the newest of records to the configuration of a backup, unless the backup is newer,
+// and the revocations of all. It must precede the change of Restore.Epoch.
 func (current *Config) AdoptProtectionRecords(records []ProtectionRecord) {
 	newest := current.GetProtectionRecord()
+	// A record from before an earlier restore can have revocations that the newest lacks. Most records have the same.
+	isAdded := map[SerialSet]bool{}
 	for _, record := range records {
-		if record.InitializationID == current.InitializationID && record.Version.IsAfter(newest.Version) {
+		if record.InitializationID != current.InitializationID {
+			continue
+		}
+		if !isAdded[record.RevokedSerials] {
+			isAdded[record.RevokedSerials] = true
+			current.RevokedSerials = current.RevokedSerials.AddSerials(record.RevokedSerials.ListSerials()...)
+		}
+		if record.Version.IsAfter(newest.Version) {
 			newest = record
 		}
 	}
 	current.Restrictions = newest.Restrictions
 	current.FailureDomain = newest.FailureDomain
 	current.DeclinedDomain = newest.DeclinedDomain
-	current.RevokedSerials = current.RevokedSerials.AddSerials(newest.RevokedSerials.ListSerials()...)
 	if required := newest.Levels.Required; required > current.GetLevels().Required {
 		current.RequiredLevel = required
 	}

@@ -25,3 +25,14 @@ func TestMinParityCountDoesNotRiseAheadOfTheData(t *testing.T) {
 	config.Wave.Previous = map[string]erasure.Profile{"old": {DataCount: 12, ParityCount: 2}}
 	require.Equal(t, 2, config.GetMinParityCount())
 }
+
+// F1044.
+func TestRestoreAdoptsTheRevocationsOfEveryRecord(t *testing.T) {
+	restored := Config{InitializationID: 1, RevokedSerials: "a"}
+	restored.AdoptProtectionRecords([]ProtectionRecord{
+		{InitializationID: 1, Version: ProtectionVersion{ChangeCount: 9}, RevokedSerials: "a b"},
+		{InitializationID: 1, Version: ProtectionVersion{RestoreEpoch: 1, ChangeCount: 2}, RevokedSerials: "a c"},
+		{InitializationID: 2, Version: ProtectionVersion{RestoreEpoch: 2}, RevokedSerials: "d"},
+	})
+	require.Equal(t, SerialSet("a b c"), restored.RevokedSerials)
+}

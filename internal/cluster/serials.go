@@ -7,7 +7,8 @@ import (
 	"restripe/internal/rpc"
 )
 
-// SerialSet holds sorted serial numbers, separated by spaces. As a string it keeps its records comparable.
+// SerialSet holds sorted serial numbers, those of rpc.Holder.GetSerial among them, separated by spaces. As a string it
+// keeps its records comparable.
 type SerialSet string
 
 // ListSerials returns the members in order.
@@ -26,4 +27,15 @@ func (set SerialSet) AddSerials(serials ...rpc.SerialNumber) SerialSet {
 	}
 	slices.Sort(members)
 	return SerialSet(strings.Join(slices.Compact(members), " "))
+}
+
+// FindValidHolder returns the first generation of name that is not in set.
+func (set SerialSet) FindValidHolder(name string) rpc.Holder {
+	holder, serials := rpc.Holder{Name: name}, set.ListSerials()
+	for {
+		if _, isRevoked := slices.BinarySearch(serials, holder.GetSerial()); !isRevoked {
+			return holder
+		}
+		holder.Generation++
+	}
 }

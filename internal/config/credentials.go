@@ -37,12 +37,14 @@ func IssueCredentials(directory string, nodes []Server) error {
 		Roles: []Role{RoleAdmin},
 	}
 	for _, holder := range append(slices.Clip(nodes), admin) {
-		existing, err := rpc.LoadCredentials(holder.CredentialsFile)
-		if err == nil && existing.Describe().Name == holder.Name &&
-			slices.Equal(existing.GetRoles(), slices.Sorted(slices.Values(holder.Roles))) {
-			continue
+		subject := rpc.Holder{Name: holder.Name}
+		if existing, err := rpc.LoadCredentials(holder.CredentialsFile); err == nil && existing.GetHolder().Name == holder.Name {
+			if slices.Equal(existing.GetRoles(), slices.Sorted(slices.Values(holder.Roles))) {
+				continue
+			}
+			subject = existing.GetHolder()
 		}
-		if err := issuer.IssueFile(holder.CredentialsFile, holder.Name, holder.Roles...); err != nil {
+		if err := issuer.IssueFile(holder.CredentialsFile, subject, holder.Roles...); err != nil {
 			return err
 		}
 	}

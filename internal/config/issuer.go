@@ -1,6 +1,7 @@
 package config
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -96,16 +97,47 @@ func (issuer *Issuer) listAuthorities() (authorities []*rpc.Authority) {
 }
 
 // IssueFile writes new credentials to path.
-func (issuer *Issuer) IssueFile(path, name string, roles ...Role) error {
-	encoded, err := issuer.current.IssueCredentials(name, roles...)
-	if err != nil {
-		return err
-	}
-	credentials, err := rpc.ParseCredentials(encoded)
+func (issuer *Issuer) IssueFile(path string, holder rpc.Holder, roles ...Role) error {
+	credentials, err := issuer.issueCredentials(holder, roles)
 	if err != nil {
 		return err
 	}
 	return issuer.writeFile(path, credentials)
+}
+
+// IssueUnrevokedFile is IssueFile for the first generation, from that of holder on, that no server at seeds refuses.
+func (issuer *Issuer) IssueUnrevokedFile(
+	ctx context.Context, dialer rpc.Dialer, seeds []string, path string, holder rpc.Holder, roles ...Role,
+) error {
+	for ; ; holder.Generation++ {
+		credentials, err := issuer.issueCredentials(holder, roles)
+		if err != nil {
+			return err
+		}
+		isRevoked := rpc.IsRevokedBySeeds(ctx, dialer, credentials, seeds)
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		if !isRevoked {
+			return issuer.writeFile(path, credentials)
+		}
+	}
+}
+
+// issueCredentials returns credentials that trust all authorities of the directory.
+func (issuer *Issuer) issueCredentials(holder rpc.Holder, roles []Role) (*rpc.Credentials, error) {
+	encoded, err := issuer.current.IssueToHolder(holder, roles...)
+	if err != nil {
+		return nil, err
+	}
+	credentials, err := rpc.ParseCredentials(encoded)
+	if err != nil {
+		return nil, err
+	}
+	if encoded, err = rpc.ReplaceAuthorities(credentials, issuer.listAuthorities()); err != nil {
+		return nil, err
+	}
+	return rpc.ParseCredentials(encoded)
 }
 
 func (issuer *Issuer) writeFile(path string, credentials *rpc.Credentials) error {
@@ -139,7 +171,7 @@ func (issuer *Issuer) ListFiles() (map[string]*rpc.Credentials, error) {
 // UpdateFile gives the credentials at path the directory's authorities, and a certificate of the one that signs.
 func (issuer *Issuer) UpdateFile(path string, credentials *rpc.Credentials) error {
 	if holder := credentials.Describe(); holder.Issuer != issuer.GetCurrentName() {
-		return issuer.IssueFile(path, holder.Name, holder.Roles...)
+		return issuer.IssueFile(path, credentials.GetHolder(), holder.Roles...)
 	}
 	return issuer.writeFile(path, credentials)
 }

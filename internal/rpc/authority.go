@@ -10,6 +10,7 @@ import (
 	"encoding/pem"
 	"errors"
 	"math/big"
+	"strconv"
 	"time"
 )
 
@@ -70,7 +71,15 @@ func ParseAuthority(encoded []byte) (*Authority, error) {
 // IssueCredentials returns the PEM form of new credentials for name: its certificate, the authority's
 // certificate, and its private key.
 func (authority *Authority) IssueCredentials(name string, roles ...Role) ([]byte, error) {
-	template := newTemplate(name)
+	return authority.IssueToHolder(Holder{Name: name}, roles...)
+}
+
+// IssueToHolder is IssueCredentials for any generation of a name.
+func (authority *Authority) IssueToHolder(holder Holder, roles ...Role) ([]byte, error) {
+	template := newTemplate(holder.Name)
+	if holder.Generation > 0 {
+		template.Subject.SerialNumber = strconv.Itoa(holder.Generation)
+	}
 	for _, role := range roles {
 		template.Subject.OrganizationalUnit = append(template.Subject.OrganizationalUnit, string(role))
 	}

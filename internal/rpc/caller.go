@@ -22,6 +22,8 @@ type Caller struct {
 	Address string `cbor:"4,keyasint"`
 	// Issuer is the name of the certificate's authority.
 	Issuer string `cbor:"5,keyasint,omitempty"`
+	// holderSerial is not relayed or stored.
+	holderSerial SerialNumber
 }
 
 // HasOnlyRole reports whether the certificate has no other role than role.
@@ -33,6 +35,7 @@ func newCaller(certificate *x509.Certificate, address net.Addr) *Caller {
 	return &Caller{
 		Name: certificate.Subject.CommonName, Serial: getSerialNumber(certificate), Roles: parseRoles(certificate),
 		Address: address.String(), Issuer: certificate.Issuer.CommonName,
+		holderSerial: parseHolder(certificate).GetSerial(),
 	}
 }
 

@@ -205,7 +205,7 @@ func (credentials *Credentials) Replace(encoded []byte) error {
 	if err := errors.Join(context.Cause(credentials.validity), previous.validateSuccessor(next)); err != nil {
 		return err
 	}
-	if err := credentials.peers.checkSerial(next.serial); err != nil {
+	if err := credentials.peers.checkSerial(next.serial, parseHolder(next.certificate.Leaf).GetSerial()); err != nil {
 		return err
 	}
 	next.generation = previous.generation + 1
@@ -246,6 +246,11 @@ func (credentials *Credentials) GetRoles() []Role {
 
 // GetSerial returns the serial number of the holder's certificate.
 func (credentials *Credentials) GetSerial() SerialNumber { return credentials.current.Load().serial }
+
+// GetHolder returns the subject of the holder's certificate.
+func (credentials *Credentials) GetHolder() Holder {
+	return parseHolder(credentials.current.Load().certificate.Leaf)
+}
 
 // Description is the public part of Credentials.
 type Description struct {

@@ -51,7 +51,7 @@ func (client *Client) SendGreeting(ctx context.Context, address string, greeting
 	if !slices.Contains(server.Roles, RoleMetadata) {
 		return levels, errkind.Invalid.Errorf("the server at %s lacks the role %s", address, RoleMetadata)
 	}
-	if err := client.credentials.peers.checkSerial(server.Serial); err != nil {
+	if err := client.credentials.peers.checkSerial(server.Serial, server.holderSerial); err != nil {
 		return levels, err
 	}
 	if err := json.NewEncoder(connection).Encode(greeting); err != nil {
@@ -68,7 +68,7 @@ func (client *Client) SendGreeting(ctx context.Context, address string, greeting
 
 func (server *Server) answerGreeting(connection *connection) error {
 	caller := newCaller(connection.tls.ConnectionState().PeerCertificates[0], connection.socket.RemoteAddr())
-	if err := server.credentials.peers.checkSerial(caller.Serial); err != nil {
+	if err := server.credentials.peers.checkSerial(caller.Serial, caller.holderSerial); err != nil {
 		return err
 	}
 	var greeting Greeting

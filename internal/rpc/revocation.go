@@ -10,6 +10,7 @@ import (
 
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/release"
+	"restripe/internal/base/topology"
 )
 
 // ErrRevoked means that the certificate of one end of a connection has been revoked.
@@ -17,6 +18,8 @@ const ErrRevoked errkind.Kind = "certificate revoked"
 
 // distrustDelay lets the calls finish that began before the peer had its new certificate.
 const distrustDelay = 5 * time.Second
+
+const seedCheckTimeout = 5 * time.Second
 
 func newRevocationError(serial SerialNumber) error {
 	return ErrRevoked.Errorf("certificate %s has been revoked", serial)
@@ -32,19 +35,23 @@ type peerTable struct {
 	levels atomic.Pointer[release.Levels]
 }
 
-func (table *peerTable) checkSerial(serial SerialNumber) error {
+func (table *peerTable) checkSerial(serial, holderSerial SerialNumber) error {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
-	if table.isRevoked[serial] {
+	if table.isRevoked[serial] || table.isRevoked[holderSerial] {
 		return newRevocationError(serial)
 	}
 	return nil
 }
 
+func (table *peerTable) isPeerRevokedLocked(open *socket) bool {
+	return table.isRevoked[open.peer.Serial] || table.isRevoked[open.peer.holderSerial]
+}
+
 func (table *peerTable) addSocket(added *socket, current *atomic.Pointer[identity]) error {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
-	if table.isRevoked[added.peer.Serial] {
+	if table.isPeerRevokedLocked(added) {
 		return newRevocationError(added.peer.Serial)
 	}
 	// The handshake may have begun with an earlier identity.
@@ -94,7 +101,7 @@ func (table *peerTable) revokeSerials(serials []SerialNumber) {
 		table.isRevoked[serial] = true
 	}
 	table.mutex.Unlock()
-	table.closeSockets(func(open *socket) bool { return table.isRevoked[open.peer.Serial] })
+	table.closeSockets(table.isPeerRevokedLocked)
 }
 
 // admitPeer follows the handshake on both ends of a connection.
@@ -122,10 +129,15 @@ func (credentials *Credentials) RevokeSerials(serials []SerialNumber) {
 	if len(serials) == 0 {
 		return
 	}
-	if own := credentials.GetSerial(); slices.Contains(serials, own) {
-		credentials.endValidity(newRevocationError(own))
+	if credentials.IsAmong(serials) {
+		credentials.endValidity(newRevocationError(credentials.GetSerial()))
 	}
 	credentials.peers.revokeSerials(serials)
+}
+
+// IsAmong reports whether serials has the certificate or its holder.
+func (credentials *Credentials) IsAmong(serials []SerialNumber) bool {
+	return slices.Contains(serials, credentials.GetSerial()) || slices.Contains(serials, credentials.GetHolder().GetSerial())
 }
 
 // IsRevoked reports whether the process has learned that its own certificate is revoked.
@@ -141,4 +153,22 @@ func (credentials *Credentials) RunUntilRevoked(ctx context.Context, action func
 		return context.Cause(credentials.validity)
 	}
 	return err
+}
+
+// IsRevokedBySeeds reports whether one of the metadata servers at seeds refuses credentials as revoked. It waits at
+// most seedCheckTimeout for those that do not answer.
+func IsRevokedBySeeds(ctx context.Context, dialer Dialer, credentials *Credentials, seeds []string) bool {
+	client := NewClientWithDialer(dialer, credentials, &Meter{})
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(ctx, seedCheckTimeout)
+	defer cancel()
+	err := credentials.RunUntilRevoked(ctx, func(ctx context.Context) error {
+		var calls sync.WaitGroup
+		for _, seed := range seeds {
+			calls.Go(func() { _, _ = pingMethod.Call(ctx, client, topology.Peer{Address: seed}, struct{}{}) })
+		}
+		calls.Wait()
+		return nil
+	})
+	return err != nil
 }

@@ -6,12 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
 
 	"restripe/internal/admin/adminconn"
 	"restripe/internal/base/errkind"
+	"restripe/internal/base/release"
+	"restripe/internal/cluster"
 	"restripe/internal/config"
 	"restripe/internal/control/coordinator/membership"
 	"restripe/internal/metadata"
@@ -73,7 +76,7 @@ func (client *Client) IssueAdministrator(
 	if _, err := os.Lstat(path); err == nil {
 		return nil, errkind.Conflict.Errorf("%s already exists: replace it with `restripe credentials reissue`", path)
 	}
-	if err := issuer.IssueFile(path, name, role); err != nil {
+	if err := issuer.IssueUnrevokedFile(ctx, client.Dialer, client.Seeds, path, rpc.Holder{Name: name}, role); err != nil {
 		return nil, err
 	}
 	report, err := client.registerFile(ctx, path)
@@ -109,7 +112,8 @@ func (client *Client) ReissueCredentials(ctx context.Context, directory, path st
 			return nil, err
 		}
 	}
-	if err := issuer.IssueFile(path, former.Name, former.Roles...); err != nil {
+	err = issuer.IssueUnrevokedFile(ctx, client.Dialer, client.Seeds, path, credentials.GetHolder(), former.Roles...)
+	if err != nil {
 		return nil, err
 	}
 	report, err := client.registerFile(ctx, path)
@@ -169,6 +173,9 @@ func (client *Client) ListCertificates(ctx context.Context) ([]CertificateReport
 		}
 	}
 	for _, serial := range clusterMap.RevokedSerials.ListSerials() {
+		if serial.IsHolder() {
+			continue
+		}
 		report := bySerial[serial]
 		report.IsRevoked = true
 		bySerial[serial] = report
@@ -184,8 +191,8 @@ func (client *Client) ListCertificates(ctx context.Context) ([]CertificateReport
 	return reports, nil
 }
 
-// RevokeCertificates revokes the certificates whose holder's name or serial number is selector. It returns them once
-// every node that is up has closed their connections and stored the revocation.
+// RevokeCertificates revokes the certificates whose holder's name or serial number is selector. It returns those that
+// are listed, once every node that is up has closed their connections and stored the revocation.
 func (client *Client) RevokeCertificates(
 	ctx context.Context, selector string, mayStopNodes bool,
 ) ([]CertificateReport, error) {
@@ -207,6 +214,19 @@ func (client *Client) RevokeCertificates(
 	for index := range reports {
 		reports[index].IsRevoked = true
 		request.Serials = append(request.Serials, reports[index].Serial)
+	}
+	clusterMap := client.Cluster.GetMap()
+	switch isName := reports[0].Name == selector; {
+	case isName && clusterMap.FormatVersion >= release.Level5:
+		request.Name = selector
+	case isName:
+		slog.Warn("only the listed certificates of this name are revoked: repeat this after `restripe upgrade finalize`")
+	}
+	nodes := clusterMap.ListNodes(func(node cluster.Node) bool { return request.Name != "" && node.Name == request.Name })
+	if len(nodes) > 0 && !mayStopNodes {
+		if err := client.RefuseSharedCertificates(ctx, clusterMap, nodes); err != nil {
+			return nil, err
+		}
 	}
 	if _, err := adminconn.CallRoot(ctx, client.Conn, membership.RevokeCertificates, request); err != nil {
 		return nil, err

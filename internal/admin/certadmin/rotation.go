@@ -71,7 +71,7 @@ func (client *Client) RotateAuthority(
 	// A revoked file must not become valid again.
 	revoked := client.Cluster.GetMap().RevokedSerials.ListSerials()
 	maps.DeleteFunc(files, func(_ string, credentials *rpc.Credentials) bool {
-		return slices.Contains(revoked, credentials.GetSerial())
+		return credentials.IsAmong(revoked)
 	})
 	if err := requireFilesOfNodes(client.Cluster.GetMap(), files, directory); err != nil {
 		return nil, err

@@ -197,6 +197,10 @@ func (client *Client) RemoveNodes(
 			selected.nodes); len(reasons) > 0 {
 			return errkind.Conflict.Errorf("the removal is refused: %s", describe.JoinReasons(reasons))
 		}
+		if err := client.RefuseSharedCertificates(ctx, selected.PreviewUnresponsiveNodes(unresponsive),
+			selected.nodes); err != nil {
+			return err
+		}
 		preview, err := reporting.CollectPreviews(ctx, client.Cluster, selected.Map,
 			reporting.PreviewRequest{Nodes: selected.listIDs(), AlsoStopped: unresponsive})
 		if err == nil && preview.Refusals.VolumeCount > 0 {

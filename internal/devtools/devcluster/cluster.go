@@ -170,7 +170,7 @@ func (cluster *Cluster) startProcesses(
 ) error {
 	var err error
 	for index := 0; index < len(nodes) && err == nil; index++ {
-		nodes[index].formatEmptyDisk()
+		nodes[index].formatEmptyDisk(ctx)
 		err = nodes[index].startProcess(cluster.launcher, onExit)
 	}
 	if writeErr := manifest.writeFile(cluster.directory); writeErr != nil {

@@ -2,6 +2,7 @@ package devcluster
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -20,6 +21,7 @@ import (
 
 	"restripe/internal/base/errkind"
 	"restripe/internal/config"
+	"restripe/internal/rpc"
 	"restripe/internal/server"
 )
 
@@ -149,14 +151,15 @@ func (node *Node) countProcessors() int {
 
 // formatEmptyDisk takes an empty directory of a node that has run before for a replaced disk. It ignores errors: a
 // directory that is not empty needs no format, and the node's start reports any other problem.
-func (node *Node) formatEmptyDisk() {
+func (node *Node) formatEmptyDisk(ctx context.Context) {
 	if settings, err := config.LoadServer(node.ConfigFile); err == nil && node.PID != 0 {
 		if _, err := server.FormatDisk(settings); err != nil {
 			return
 		}
 		// The removal of the node may have revoked its certificate.
 		if issuer, err := config.LoadIssuer(filepath.Dir(settings.CredentialsFile)); err == nil {
-			_ = issuer.IssueFile(settings.CredentialsFile, settings.Name, settings.Roles...)
+			_ = issuer.IssueUnrevokedFile(ctx, rpc.NewOSNetwork(nil), settings.Seeds, settings.CredentialsFile,
+				rpc.Holder{Name: settings.Name}, settings.Roles...)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"restripe/internal/base/errkind"
+	"restripe/internal/base/release"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/control/coordinator/mapstore"
@@ -43,6 +44,8 @@ type Certificate struct {
 // RevocationRequest names certificates.
 type RevocationRequest struct {
 	Serials []rpc.SerialNumber
+	// Name, if set, adds every certificate that has been issued to it. It requires level 5.
+	Name string `cbor:",omitempty"`
 	// MayStopNodes permits the current certificate of a node that is up.
 	MayStopNodes bool
 }
@@ -91,35 +94,49 @@ func revokeCertificates(editor mapstore.Editor, caller *rpc.Caller, request Revo
 		if parsed, err := rpc.ParseSerialNumber(string(serial)); err != nil || parsed != serial {
 			return errkind.Invalid.Errorf("%q is not a serial number in canonical form", serial)
 		}
-		if caller != nil && serial == caller.Serial {
-			return errkind.Conflict.Errorf(
-				"certificate %s is the one that this command uses: revoke it with other credentials", serial)
-		}
+	}
+	isSelected := func(name string, serial rpc.SerialNumber) bool {
+		return name == request.Name && name != "" || slices.Contains(request.Serials, serial)
+	}
+	if caller != nil && isSelected(caller.Name, caller.Serial) {
+		return errkind.Conflict.Errorf(
+			"certificate %s is the one that this command uses: revoke it with other credentials", caller.Serial)
 	}
 	for _, node := range editor.Nodes {
-		isSelected := slices.Contains(request.Serials, node.CertificateSerial)
-		if isSelected && node.State == cluster.NodeUp && !request.MayStopNodes {
+		if isSelected(node.Name, node.CertificateSerial) && node.State == cluster.NodeUp && !request.MayStopNodes {
 			return errkind.Conflict.Errorf("node %s runs with certificate %s: reissue it first, "+
 				"or pass --stop-nodes to cut the node off", node.Name, node.CertificateSerial)
 		}
 	}
-	revokeSerials(editor, request.Serials)
+	serials := request.Serials
+	if request.Name != "" {
+		serials = append(slices.Clip(serials), editor.RevokedSerials.FindValidHolder(request.Name).GetSerial())
+	}
+	revokeSerials(editor, serials)
 	return nil
 }
 
-// revokeRemovedNodes revokes the certificates of the nodes that intents remove. It keeps one that a node of next still
-// has, such as the replacement of a removed disk.
+// revokeRemovedNodes revokes the certificates and names of the nodes that intents remove. It keeps those that a node of
+// next still has, such as the replacement of a removed disk.
 func revokeRemovedNodes(editor mapstore.Editor, next *cluster.Map, intents map[topology.NodeID]cluster.NodeIntent) {
-	isInUse := map[rpc.SerialNumber]bool{"": true}
+	isInUse, isNameInUse := map[rpc.SerialNumber]bool{"": true}, map[string]bool{"": true}
 	for _, node := range next.Nodes {
 		if node.State != cluster.NodeReplaced {
 			isInUse[node.CertificateSerial] = true
+			isNameInUse[node.Name] = true
 		}
 	}
 	var serials []rpc.SerialNumber
 	for id, intent := range intents {
-		if serial := editor.Nodes[id].CertificateSerial; intent.IsRemoved && !isInUse[serial] {
-			serials = append(serials, serial)
+		if !intent.IsRemoved {
+			continue
+		}
+		node := editor.Nodes[id]
+		if !isInUse[node.CertificateSerial] {
+			serials = append(serials, node.CertificateSerial)
+		}
+		if !isNameInUse[node.Name] && editor.FormatVersion >= release.Level5 {
+			serials = append(serials, editor.RevokedSerials.FindValidHolder(node.Name).GetSerial())
 		}
 	}
 	revokeSerials(editor, serials)
