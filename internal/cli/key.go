@@ -173,10 +173,16 @@ func newKeyRevokeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "revoke ACCESS_KEY", Short: "Disable a key permanently. Its customer keeps its buckets",
 	}
-	setKeyAction(command, display.PrintKey, func(
-		ctx context.Context, client *admin.Client,
-	) (customeradmin.KeyReport, error) {
-		return client.RevokeKey(ctx, command.Flags().Arg(0))
+	isJSON := addJSONFlag(command.Flags())
+	setAdminAction(command, requestTimeout+access.MaxCacheAge, func(ctx context.Context, client *admin.Client) error {
+		report, err := client.RevokeKey(ctx, command.Flags().Arg(0))
+		if err != nil {
+			return err
+		}
+		if err := client.WaitForGatewayKeys(ctx); err != nil {
+			return err
+		}
+		return printReport(command, *isJSON, report, display.PrintKey)
 	}).Args = requireAccessKey
 	return command
 }

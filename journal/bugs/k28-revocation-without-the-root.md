@@ -8,3 +8,7 @@ A shorter limit would worsen [K19](k19-root-without-quorum.md) by the same amoun
 **What the check found.** The minute counts from the start of the last successful poll, so a slow answer does not extend it. It did not hold across a suspension of the gateway's machine, which is [fixed](k13-exceptions-to-one-wrong-clock.md).
 
 **Tests.** `TestCacheBoundsTheDelayOfRevocation` checks the bound. `TestRevocationReachesAGatewayWithoutTheRoot` is expected to fail.
+
+**What a partition allows.** `key revoke` reported success while the key still worked, so an operator could rely on it too early, for example to restore what the key had damaged.
+It now asks every gateway to fetch the keys, and otherwise waits out the minute. A refused connection counts as a confirmation, because a new process has no cache.
+That costs a minute for each revocation while a gateway's host is silent. `TestKeyRevocationWaitsForASilentGateway` shows it. `key grant` and `customer suspend` do not wait.

@@ -36,6 +36,8 @@ type GatewayMasterKeys struct {
 	Name       string                `json:"name"`
 	MasterKeys []keyring.Fingerprint `json:"master_keys"`
 	Error      string                `json:"error,omitempty"`
+	// err is the cause of Error.
+	err error
 }
 
 // ActivationRisks are the absences that the operator accepts.
@@ -63,7 +65,7 @@ func (client *Client) syncGateways(ctx context.Context) ([]GatewayMasterKeys, er
 		}
 		calls.Go(func() {
 			fingerprints, err := access.SyncVault.Call(ctx, client.Cluster.RPC, node.GetPeer(), metadata.Empty{})
-			gateway := GatewayMasterKeys{Name: node.Name, MasterKeys: fingerprints}
+			gateway := GatewayMasterKeys{Name: node.Name, MasterKeys: fingerprints, err: err}
 			if err != nil {
 				gateway.Error = err.Error()
 			}
