@@ -8,6 +8,7 @@ import (
 	"reflect"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/statefile"
@@ -19,6 +20,12 @@ import (
 )
 
 var protectionFormat = statefile.Format[cluster.ProtectionRecord]{FileName: "protection.json", Version: 1}
+
+// A node without a key delays the call of a storage node for keyTimeout, and then refuses it.
+const (
+	keyTimeout      = 3 * time.Second
+	keyPollInterval = 20 * time.Millisecond
+)
 
 // protectionFile keeps the node's cluster.ProtectionRecord. The zero value has no record.
 type protectionFile struct {
@@ -55,10 +62,18 @@ func (file *protectionFile) getRecord() cluster.ProtectionRecord {
 	return cluster.ProtectionRecord{}
 }
 
-// getShardAccessKey implements shardservice.AccessPolicy. The other roles can read the map, and so derive any token.
+// getShardAccessKey implements shardservice.AccessPolicy. The other roles that may use shards can read the map, and so
+// derive any token.
 func (file *protectionFile) getShardAccessKey(caller *rpc.Caller) storage.AccessKey {
 	if !caller.HasOnlyRole(config.RoleStorage) {
 		return storage.AccessKey{}
+	}
+	// The root can assign a build to a node just before that node gets its first record.
+	for startedAt := time.Now(); file.getRecord().ShardAccessKey == (storage.AccessKey{}); time.Sleep(keyPollInterval) {
+		if time.Since(startedAt) > keyTimeout {
+			// No caller has a token of this key.
+			return storage.NewAccessKey()
+		}
 	}
 	return file.getRecord().ShardAccessKey
 }
