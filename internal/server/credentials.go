@@ -6,12 +6,16 @@ import (
 	"restripe/internal/control/coordinator/membership"
 	"restripe/internal/metadata"
 	"restripe/internal/rpc"
+	"restripe/internal/storage"
 )
 
 func (node *process) startCredentialTasks(ctx context.Context) {
 	credentials := node.cluster.RPC.GetCredentials()
 	membership.DescribeCredentials.Handle(node.server, func(context.Context, metadata.Empty) (rpc.Description, error) {
 		return credentials.Describe(), nil
+	})
+	membership.GetStoredKey.Handle(node.server, func(context.Context, metadata.Empty) (storage.AccessKey, error) {
+		return node.agent.protection.getRecord().ShardAccessKey, nil
 	})
 	node.startTask(ctx, func(ctx context.Context) { credentials.WatchFile(ctx, node.settings.CredentialsFile) })
 	node.startTask(ctx, node.cluster.ApplyRevocations)

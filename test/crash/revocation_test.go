@@ -2,12 +2,15 @@ package crash
 
 import (
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/base/topology"
 	"restripe/internal/config"
 	"restripe/internal/control/coordinator/liveness"
+	"restripe/internal/control/coordinator/membership"
 	"restripe/internal/erasure"
 	"restripe/internal/rpc"
 )
@@ -78,4 +81,32 @@ func TestRemovalWaitsUntilNoOtherNodeUsesTheCertificate(t *testing.T) {
 	restartWithFile(ownFile)
 	require.NoError(t, c.admin.RemoveNodes(c.ctx, selectNodes(removed), true, false))
 	require.ErrorIs(t, c.probeWithFile(sharedFile), rpc.ErrRevoked)
+}
+
+// L30.
+func TestStorageCertificateTakesAnotherIDOnlyWithItsDirectory(t *testing.T) {
+	c := startCluster(t, newClusterOptions(erasure.Nested, narrowProfile))
+	c.waitForAccessKeys()
+	node, other := c.storageNodes[0], c.storageNodes[1]
+	peer := topology.Peer{ID: c.getNodeRecord(node).ID, Address: other.settings.Address}
+	c.stopNodes(node, other)
+	node.settings.Name, node.settings.Address = other.settings.Name, other.settings.Address
+	node.settings.CredentialsFile = other.settings.CredentialsFile
+	path := filepath.Join(node.settings.Directory, "protection.json")
+	require.NoError(t, node.metadataDisk.Rename(path, path+".moved"))
+	node.startServer()
+	client, relay := c.openRPCClient(node.settings.CredentialsFile), topology.Peer{Address: c.metadataNodes[0].settings.Address}
+	c.waitUntil("the root refuses the node", func() string {
+		_, err := membership.RelayRegistration.Call(c.ctx, client, relay, peer)
+		require.Error(t, err)
+		if !strings.Contains(err.Error(), "but not its key") {
+			return err.Error()
+		}
+		return ""
+	})
+
+	c.stopNodes(node)
+	require.NoError(t, node.metadataDisk.Rename(path+".moved", path))
+	c.startNodes(node)
+	require.Equal(t, other.settings.Name, c.syncMap().Nodes[peer.ID].Name)
 }

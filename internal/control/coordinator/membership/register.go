@@ -108,6 +108,14 @@ func (r *Registrar) registerNodes(ctx context.Context, peers []applicant) (regis
 		return registrationResults{}, err
 	}
 	refusals := r.checkAddressChanges(ctx, clusterMap, peers)
+	for _, peer := range peers {
+		if refusals[peer.Address] != nil {
+			continue
+		}
+		if err := r.requireDirectory(ctx, clusterMap, peer); err != nil {
+			refusals[peer.Address] = errkind.EncodeError(err)
+		}
+	}
 	// A probe of a refused peer would pass for evidence about the recorded node.
 	peers = slices.DeleteFunc(slices.Clone(peers), func(peer applicant) bool { return refusals[peer.Address] != nil })
 	nodes := make([]cluster.Node, len(peers))
