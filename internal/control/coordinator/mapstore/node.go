@@ -3,6 +3,7 @@ package mapstore
 import (
 	"cmp"
 	"log/slog"
+	"slices"
 
 	"restripe/internal/cluster"
 	"restripe/internal/config"
@@ -36,7 +37,27 @@ func (editor Editor) UpdateNode(node, next cluster.Node) {
 		next.OutageDuration == node.OutageDuration && next.CertificateSerial == node.CertificateSerial {
 		return
 	}
+	editor.revokeFormerRoles(node, next)
 	editor.PutNode(next)
+}
+
+// revokeFormerRoles revokes the former certificate of a node that has restarted with a new one and without a role,
+// unless another node has it too. deploy replaces that certificate, but cannot reach the cluster.
+func (editor Editor) revokeFormerRoles(node, next cluster.Node) {
+	former := node.CertificateSerial
+	hasLostRole := slices.ContainsFunc(node.Roles, func(role config.Role) bool { return !next.HasRole(role) })
+	isReplaced := former != "" && next.CertificateSerial != "" && next.CertificateSerial != former
+	if !hasLostRole || !isReplaced || next.Name != node.Name || next.Address != node.Address {
+		return
+	}
+	for _, other := range editor.Nodes {
+		if other.CertificateSerial == former && other.ID != node.ID && other.State != cluster.NodeReplaced {
+			return
+		}
+	}
+	changed := editor.changes.config
+	changed.RevokedSerials = changed.RevokedSerials.AddSerials(former)
+	editor.PutConfig(changed)
 }
 
 // spaceChangeFraction is the relative change of free space that is worth a new map version.
