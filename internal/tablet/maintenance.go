@@ -60,6 +60,8 @@ type maintainer struct {
 	incomingSnapshotCount atomic.Int32
 	// erasedVersions has the last version of HostOptions.ErasureKey that this process has served in each tablet.
 	erasedVersions map[ID]uint64
+	// isDeletedReplicaErased is explained at eraseDeletedReplica.
+	isDeletedReplicaErased bool
 }
 
 // runMaintenance refills the reserve, and frees the space of deleted keys, which Pebble does only under further writes.
@@ -142,6 +144,7 @@ func (m *maintainer) eraseHistory() {
 	if m.options.ErasureKey == nil {
 		return
 	}
+	m.eraseDeletedReplica()
 	for _, d := range m.listDrivers() {
 		status, prefix := d.status.Load(), getTabletPrefix(d.id)
 		view := kv.View{
