@@ -2,6 +2,7 @@ package usage
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -41,4 +42,17 @@ func TestRecordsOfOneCustomerAreBoundedAndKeepItsTotal(t *testing.T) {
 	require.Equal(t, maxCustomerRecords+2, len(requestCounts))
 	require.Equal(t, []int64{2, bucketCount - maxCustomerRecords, 1},
 		[]int64{requestCounts["noisy/bucket0"], requestCounts["noisy/"], requestCounts["quiet/bucket0"]})
+}
+
+// F780.
+func TestCustomerWithManyBucketsDelaysNoReportOfAnother(t *testing.T) {
+	f := newFixture(t)
+	meter := NewTrafficMeter(1, f.router)
+	for index := range 2 * maxReportRecords {
+		meter.AddActivity("noisy", fmt.Sprint("bucket", index), Activity{RequestCount: 1})
+	}
+	meter.AddActivity("quiet", "bucket", Activity{RequestCount: 1})
+	require.True(t, slices.ContainsFunc(meter.takeOldestRecords(), func(record DailyRecord) bool {
+		return record.Key.Customer == "quiet"
+	}))
 }

@@ -118,14 +118,16 @@ type TrafficMeter struct {
 
 	mutex   sync.Mutex
 	pending map[DailyKey]Activity
-	// order has the keys of pending, the oldest first.
-	order []DailyKey
+	// keysByCustomer has the keys of pending, the oldest first. customerQueue has each of its customers once. They take
+	// turns in a report, so that one with many buckets delays no other.
+	keysByCustomer map[string][]DailyKey
+	customerQueue  []string
 }
 
 // NewTrafficMeter returns a meter that reports to the root tablet that router reaches.
 func NewTrafficMeter(gateway topology.NodeID, router *routing.Router) *TrafficMeter {
 	return &TrafficMeter{
-		clock: router.GetClock(), pending: map[DailyKey]Activity{},
+		clock: router.GetClock(), pending: map[DailyKey]Activity{}, keysByCustomer: map[string][]DailyKey{},
 		report: trafficReport{Gateway: gateway, ID: reportID{Process: rand.Uint64()}},
 		sendReport: func(ctx context.Context, report trafficReport) error {
 			_, err := reportTraffic.Call(ctx, router, metadata.RootTablet, report)
@@ -145,7 +147,10 @@ func (meter *TrafficMeter) AddActivity(customer, bucket string, activity Activit
 		sum, exists = meter.pending[key]
 	}
 	if !exists {
-		meter.order = append(meter.order, key)
+		if len(meter.keysByCustomer[customer]) == 0 {
+			meter.customerQueue = append(meter.customerQueue, customer)
+		}
+		meter.keysByCustomer[customer] = append(meter.keysByCustomer[customer], key)
 	}
 	sum.AddActivity(activity)
 	meter.pending[key] = sum
@@ -188,10 +193,17 @@ func (meter *TrafficMeter) sendNextReport(ctx context.Context) (isSent bool, err
 func (meter *TrafficMeter) takeOldestRecords() (records []DailyRecord) {
 	meter.mutex.Lock()
 	defer meter.mutex.Unlock()
-	for _, key := range meter.order[:min(len(meter.order), maxReportRecords)] {
-		records = append(records, DailyRecord{Key: key, Activity: meter.pending[key]})
-		delete(meter.pending, key)
+	for len(records) < maxReportRecords && len(meter.customerQueue) > 0 {
+		customer := meter.customerQueue[0]
+		keys := meter.keysByCustomer[customer]
+		records = append(records, DailyRecord{Key: keys[0], Activity: meter.pending[keys[0]]})
+		delete(meter.pending, keys[0])
+		delete(meter.keysByCustomer, customer)
+		meter.customerQueue = meter.customerQueue[1:]
+		if len(keys) > 1 {
+			meter.keysByCustomer[customer] = keys[1:]
+			meter.customerQueue = append(meter.customerQueue, customer)
+		}
 	}
-	meter.order = meter.order[len(records):]
 	return records
 }
