@@ -389,3 +389,24 @@ func (node *testNode) fillMetadataDiskAtFirstSnapshot() {
 		return nil
 	})
 }
+
+func TestHungMetadataDiskThatIsLowOnSpaceCountsAsFailed(t *testing.T) {
+	c := startCluster(t, newClusterOptions(erasure.Nested, narrowProfile))
+	hung := c.metadataNodes[1]
+	hung.metadataCapacityBytes.Store(minAvailableBytes - 1)
+	c.waitUntilLowOnSpace(hung)
+	isResumed := make(chan struct{})
+	defer close(isResumed)
+	hung.setMetadataInjector(func(_ vfs.FS, operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData {
+			<-isResumed
+		}
+		return nil
+	})
+	c.waitUntil("the node is down", func() string {
+		if c.getNodeRecord(hung).State == cluster.NodeUp {
+			return "it is up"
+		}
+		return ""
+	})
+}
