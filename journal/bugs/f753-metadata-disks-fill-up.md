@@ -39,9 +39,10 @@ A disk of the second script held four unflushed logs, 64 MiB, and about 50 MiB o
 ## Costs and limits
 
 - An update of equal size, such as new tags, gets 507 on a low tablet. Deleting tags always works.
+- A key whose import waits for full disks is not served until they have space.
 - A low server keeps less log, so a restarted peer needs a snapshot sooner.
 - A compaction still needs room for the live keys that its tables overlap, and other programs can still take the last 16 MiB.
 - The previous release calls a directory corrupt if a start was killed between the excision and its first write. The new one opens it.
 
 **Tests.** `TestOverwritesNeverFillTheDisks`, `TestExhaustedDisksStillElectLeadersAndCommitDeletions`, `TestHostStartsOnADiskThatItsLogHasFilled` (with a crash before each removal and rename),
-`TestStartWithoutSpaceAdvisesToKeepTheDirectory`, `TestFullMetadataDisksRefuseOnlyGrowth`.
+`TestStartWithoutSpaceAdvisesToKeepTheDirectory`, `TestFullMetadataDisksRefuseOnlyGrowth`, `TestLargeBatchWaitsWhileTheDestinationIsFull`.

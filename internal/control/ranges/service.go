@@ -7,6 +7,8 @@ import (
 	"sync"
 
 	"restripe/internal/base/clock"
+	"restripe/internal/base/topology"
+	"restripe/internal/cluster"
 	"restripe/internal/cluster/mapclient"
 	"restripe/internal/metadata"
 	"restripe/internal/metadata/bucketmeta"
@@ -97,8 +99,22 @@ func (service *Service) sendBatch(
 func (service *Service) importChunk(
 	ctx context.Context, leader *tablet.Leader, _ tablet.RequestID, chunk metadata.Chunk,
 ) (metadata.Empty, error) {
+	if err := admitChunk(service.cluster.GetMap(), leader.ListMembers(), chunk); err != nil {
+		return metadata.Empty{}, err
+	}
 	if err := metadata.ImportChunk(ctx, leader, chunk); err != nil {
 		return metadata.Empty{}, err
 	}
 	return metadata.Empty{}, service.confirmLineage(ctx, leader)
+}
+
+// admitChunk delays a batch of several chunks while too many of members have full disks. It tolerates disks that are
+// only low on space, and admits every last chunk, because the keys have no owner until then.
+func admitChunk(clusterMap *cluster.Map, members []tablet.Member, chunk metadata.Chunk) error {
+	if chunk.IsLast {
+		return nil
+	}
+	return tablet.CheckVoterSpace(members, func(id topology.NodeID) bool {
+		return clusterMap.Nodes[id].MetadataSpace == tablet.SpaceFull
+	})
 }
