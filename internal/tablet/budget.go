@@ -45,10 +45,15 @@ type diskBudget struct {
 // newDiskBudget returns a budget that has no limit until its first sample.
 func newDiskBudget() *diskBudget {
 	budget := &diskBudget{}
+	budget.removeLimits()
+	return budget
+}
+
+// removeLimits lasts until the next sample.
+func (budget *diskBudget) removeLimits() {
 	budget.headroomBytes.Store(math.MaxInt64)
 	budget.spendableBytes.Store(math.MaxInt64)
 	budget.logAllowanceBytes.Store(math.MaxUint64)
-	return budget
 }
 
 // recordSample takes the bytes that are free or in the reserve, and the result of getMinAvailableBytes.

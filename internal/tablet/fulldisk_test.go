@@ -187,6 +187,32 @@ func TestSnapshotsReplaceOneReplicaAtATime(t *testing.T) {
 	require.False(t, small.hasFilled.Load())
 }
 
+func TestDiskThatIsTooSmallForASnapshotCountsAsFull(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
+	t.Parallel()
+	c := startCluster(t, 1, 1, HostOptions{})
+	node := c.nodes[0]
+	c.waitForLeader()
+	node.setFreeBytes(minWorkingBytes + 64<<20)
+	waitUntil(t, "the host has ample space", func() bool { return node.host.CheckDisk().Space == SpaceAmple })
+	for range 2 {
+		node.onOperation.Store(new(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileWrite && strings.HasSuffix(operation.Path, ".dbtmp") {
+				return syscall.ENOSPC
+			}
+			return nil
+		}))
+		payload := bytes.NewReader(append(wire.AppendFrame(wire.AppendFrame(nil, []byte("uk")), []byte{1}), 0))
+		request := snapshotRequest{Format: wire.Format, Tablet: testTablet}
+		_, err := snapshotMethod.CallStream(t.Context(), c.client, node.peer, request, payload, nil)
+		require.ErrorContains(t, err, "does not fit on the disk")
+	}
+	waitUntil(t, "the disk is full", func() bool { return node.host.CheckDisk().Space == SpaceFull })
+	c.requireCall(incrementMethod, "key", 1)
+}
+
 func TestHostReadsOnlyAFewSnapshotsAtOnce(t *testing.T) {
 	t.Parallel()
 	const tabletCount = 12

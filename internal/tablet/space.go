@@ -109,12 +109,14 @@ func getCapacityBytes(liveBytes, availableBytes, minBytes uint64) uint64 {
 	return max(liveBytes+availableBytes, unusableBytes+1) - unusableBytes
 }
 
-// runChecks keeps the last state while the file system does not report its usage.
+// runChecks keeps the last level while the file system does not report its usage.
 func (monitor *spaceMonitor) runChecks(ctx context.Context) {
-	var fullAt time.Time
+	var fullAt, oversizedAt time.Time
 	for delay := time.Duration(0); clock.Sleep(ctx, delay) == nil; delay = replica.TickInterval {
 		usage, err := monitor.fileSystem.GetDiskUsage(monitor.options.Directory)
 		if err != nil {
+			monitor.budget.removeLimits()
+			monitor.isExhausted.Store(false)
 			continue
 		}
 		minBytes := getMinAvailableBytes(usage.TotalBytes, uint64(monitor.options.ReservedBytes))
@@ -128,13 +130,18 @@ func (monitor *spaceMonitor) runChecks(ctx context.Context) {
 		isLow := usage.AvailBytes < minBytes
 		isExhausted := monitor.budget.recordSample(usableBytes, minBytes, isLow, monitor.countReplicas())
 		monitor.isExhausted.Store(isExhausted)
-		if monitor.hasOversizedSnapshot.Swap(false) || isExhausted || usage.AvailBytes < reserveFileBytes {
+		if monitor.hasOversizedSnapshot.Swap(false) {
+			fullAt, oversizedAt = time.Now(), time.Now()
+		}
+		isTooSmall := time.Since(oversizedAt) < fullHoldDuration
+		isLow = isLow || isTooSmall
+		if isExhausted || usage.AvailBytes < reserveFileBytes {
 			fullAt = time.Now()
 		}
 		monitor.isFull.Store(time.Since(fullAt) < fullHoldDuration)
 		liveBytes := monitor.liveBytes.Load()
 		monitor.capacityBytes.Store(getCapacityBytes(liveBytes, usage.AvailBytes, minBytes))
-		monitor.isAmple.Store(usage.AvailBytes >= minBytes+AmpleSpaceFactor*liveBytes)
+		monitor.isAmple.Store(!isTooSmall && usage.AvailBytes >= minBytes+AmpleSpaceFactor*liveBytes)
 		wasLow := monitor.isLow.Swap(isLow)
 		if isLow && !wasLow {
 			slog.Warn(

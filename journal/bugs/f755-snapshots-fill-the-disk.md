@@ -11,7 +11,7 @@ A model-run test of tablets found both.
 - **Rejected.** A size in the request needs a format level, and says little about compressed tables. Refusing at once wastes a socket buffer every 200 ms, so the recipient waits 5 s without reading.
   Excising the old generation would remove it from readers' open snapshots.
 - **Cost.** A server without ample space catches up one tablet at a time.
-- **Tests.** `TestSnapshotsReplaceOneReplicaAtATime`, `TestHostReadsOnlyAFewSnapshotsAtOnce`.
+- **Tests.** `TestSnapshotsReplaceOneReplicaAtATime`, `TestDiskThatIsTooSmallForASnapshotCountsAsFull`, `TestHostReadsOnlyAFewSnapshotsAtOnce`.
 
 The limit of four also addresses a run with 48 tablets on 100 Mbit/s, in which 321 snapshots failed: up to 44 streams shared the link, and each had to move within 10 s. That run was not repeated.
 

@@ -90,7 +90,8 @@ func (r *Replica) findNeededIndex() uint64 {
 			index = progress.Next - 1
 		}
 		// After a change of the term, Raft takes the index of its own, later request for that of the snapshot.
-		if snapshot := r.leaderState.snapshots[id]; progress.Match < snapshot.index {
+		if snapshot := r.leaderState.snapshots[id]; progress.Match < snapshot.index &&
+			snapshot.index >= r.storage.Truncated.Index {
 			index = min(index, snapshot.index)
 		}
 		if r.isReceiving(id) {
