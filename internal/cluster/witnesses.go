@@ -23,15 +23,21 @@ func (current *Map) ListClockWitnesses() []topology.Peer {
 	return slices.Concat(firstPeers, otherPeers)
 }
 
-// ListMachineWitnesses returns one node for each known machine, one that is up if possible. The others count only
-// with includesAbsent, and not on ownHost, where another machine ID is that of an earlier boot.
+// ListMachineWitnesses returns one node that is up for each known machine. includesAbsent adds one node of each further
+// host but ownHost. An absent node has the machine ID of an earlier boot, so only its host shows whether it is further.
 func (current *Map) ListMachineWitnesses(includesAbsent bool, ownHost string) map[clock.MachineID]topology.Peer {
-	witnesses := map[clock.MachineID]topology.Peer{}
+	witnesses, isHostListed := map[clock.MachineID]topology.Peer{}, map[string]bool{ownHost: true}
 	for _, node := range current.Nodes {
-		_, isListed := witnesses[node.Machine]
-		mayReturn := includesAbsent && node.State != NodeReplaced && node.GetHost() != ownHost
-		if node.Machine != 0 && (node.State == NodeUp || mayReturn && !isListed) {
-			witnesses[node.Machine] = node.GetPeer()
+		if node.State == NodeUp && node.Machine != 0 {
+			witnesses[node.Machine], isHostListed[node.GetHost()] = node.GetPeer(), true
+		}
+	}
+	if !includesAbsent {
+		return witnesses
+	}
+	for _, node := range current.ListNodes(func(node Node) bool { return node.State != NodeReplaced }) {
+		if _, isListed := witnesses[node.Machine]; !isListed && node.Machine != 0 && !isHostListed[node.GetHost()] {
+			witnesses[node.Machine], isHostListed[node.GetHost()] = node.GetPeer(), true
 		}
 	}
 	return witnesses

@@ -18,6 +18,7 @@ func TestAbsentMachinesAreWitnessesUnlessTheyAreEarlierBoots(t *testing.T) {
 		{NodeInfo: NodeInfo{Host: "c", Machine: 3}, State: NodeDown},
 		{NodeInfo: NodeInfo{Host: "d", Machine: 4}, State: NodeLost},
 		{NodeInfo: NodeInfo{Host: "e", Machine: 5}, State: NodeReplaced},
+		{NodeInfo: NodeInfo{Name: "later", Host: "c", Machine: 6}, State: NodeDown},
 	} {
 		node.ID = topology.NodeID(index + 1)
 		current.Nodes[node.ID] = node

@@ -47,6 +47,21 @@ func ReadKeyInspection(reader tablet.Reader, request InspectionRequest) (inspect
 	}
 }
 
+// ContainsOversizedKey reads all records of keys, up to the first oversized one.
+func ContainsOversizedKey(reader tablet.Reader, bucket bucketmeta.BucketID, keys keyspace.KeyRange) (bool, error) {
+	for {
+		// An oversized key is the first of its batch.
+		if isOversized, err := isKeyOversized(reader, bucket, keys.Start); err != nil || isOversized {
+			return isOversized, err
+		}
+		batch, err := selectLeadingKeys(reader, bucket, keys, maxBatchRecords)
+		if err != nil || batch.End == keys.End {
+			return false, err
+		}
+		keys.Start = batch.End
+	}
+}
+
 func findFirstKey(
 	reader tablet.Reader, bucket bucketmeta.BucketID, keys keyspace.KeyRange,
 ) (key string, exists bool, err error) {

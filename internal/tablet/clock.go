@@ -164,7 +164,6 @@ func (sampler *clockSampler) sampleClocks(membership replica.Membership) (isAppl
 	results := make(chan clockResult, len(peers)+minClockCount)
 	sampler.startClockReads(ctx, peers, false, results)
 	round := clockRound{readings: []clock.Reading{clock.ReadWallClock()}, clockCount: len(peers) + 1}
-	round.hasLossDeclaration = sampler.hasLossDeclaration()
 	hasAnswered := map[topology.NodeID]bool{sampler.options.Self.ID: true}
 	var witnessErr error
 	for pendingCount := len(peers); ; pendingCount-- {
@@ -174,6 +173,7 @@ func (sampler *clockSampler) sampleClocks(membership replica.Membership) (isAppl
 			witnesses, witnessErr = sampler.listMachineWitnesses(round.wouldTrustOwnClock(sampler.clock))
 			round.hasUnknownMachines = errors.Is(witnessErr, ErrUnknownMachines)
 			selected := round.selectWitnesses(witnesses)
+			round.hasLossDeclaration = len(slices.DeleteFunc(slices.Clone(selected), sampler.isMachineDeclared)) <= 1
 			sampler.startClockReads(ctx, selected, true, results)
 			pendingCount += len(selected)
 		}

@@ -308,7 +308,7 @@ func TestMachineThatStartsAloneWaitsForATime(t *testing.T) {
 	readWitnessTime := func(clock.MachineID) (time.Time, bool) { return time.Now(), areOthersUp.Load() }
 	host, membership := startHostWithMachines(t, []clock.MachineID{0, 0}, 3, readVoterTime, readWitnessTime)
 	sampler := &clockSampler{ctx: t.Context(), clock: clock.NewShared(), transport: host.transport}
-	sampler.options, sampler.hasLossDeclaration = new(host.options), host.HasLossDeclaration
+	sampler.options, sampler.isMachineDeclared = new(host.options), host.isMachineDeclared
 	listErr := ErrUnknownMachines
 	// The root has marked both other machines down.
 	sampler.options.ListMachineWitnesses = func(
@@ -326,6 +326,10 @@ func TestMachineThatStartsAloneWaitsForATime(t *testing.T) {
 	require.False(t, isApplied(), "without a map")
 	listErr = nil
 	require.False(t, isApplied(), "without the other machines")
+	declaration := declareLostRequest{Format: wire.Format, Declaration: LossDeclaration{Addresses: []string{"other:1"}}}
+	_, err := host.receiveLossDeclaration(t.Context(), declaration)
+	require.NoError(t, err)
+	require.False(t, isApplied(), "after a declaration for another machine")
 	areOthersUp.Store(true)
 	require.Eventually(t, isApplied, time.Minute, clockRetryInterval)
 	areOthersUp.Store(false)

@@ -25,7 +25,7 @@ type clockRound struct {
 	// unresponsiveWitnessCount counts the witnesses that have not answered yet.
 	unresponsiveWitnessCount int
 	hasUnknownMachines       bool
-	// hasLossDeclaration means that an operator has asked the host to go on without absent nodes.
+	// hasLossDeclaration means that an operator has declared the machines of all witnesses lost, but for one.
 	hasLossDeclaration bool
 }
 

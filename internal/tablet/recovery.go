@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"net"
 	"slices"
 
 	"restripe/internal/base/errkind"
@@ -95,6 +96,13 @@ func (host *Host) ViewStoredState(id ID, read func(reader Reader, appliedIndex u
 // HasLossDeclaration reports whether DeclareLost has reached the host since its start.
 func (host *Host) HasLossDeclaration() bool { return host.hasLossDeclaration.Load() }
 
+// isMachineDeclared reports whether DeclareLost has named a node with the IP address or host name of peer.
+func (host *Host) isMachineDeclared(peer topology.Peer) bool {
+	hostName, _, _ := net.SplitHostPort(peer.Address)
+	_, isDeclared := host.declaredHostNames.Load(hostName)
+	return isDeclared
+}
+
 // LimitLossDeclarations makes the host refuse a declaration with an address that is neither that of a member of its
 // tablets nor satisfies isNodeAddress.
 func (host *Host) LimitLossDeclarations(isNodeAddress func(string) bool) {
@@ -150,7 +158,9 @@ func (host *Host) receiveLossDeclaration(
 	if index := slices.IndexFunc(request.Declaration.Addresses, host.isUnknownAddress); index >= 0 {
 		return nil, errkind.NotFound.Errorf("no node has the address %s", request.Declaration.Addresses[index])
 	}
-	if len(request.Declaration.Addresses) > 0 {
+	for _, address := range request.Declaration.Addresses {
+		hostName, _, _ := net.SplitHostPort(address)
+		host.declaredHostNames.Store(hostName, struct{}{})
 		host.hasLossDeclaration.Store(true)
 	}
 	for _, d := range host.listDrivers() {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"restripe/internal/base/clock"
+	"restripe/internal/base/topology"
 	"restripe/internal/base/wakeup"
 	"restripe/internal/tablet/transport"
 	"restripe/internal/tablet/wire"
@@ -29,12 +30,12 @@ type timeRequest struct {
 
 // clockSampler sets the cluster time of a host in the goroutine runClockSampler.
 type clockSampler struct {
-	ctx                context.Context
-	options            *HostOptions
-	clock              *clock.Shared
-	transport          *transport.Endpoint
-	listDrivers        func() []*driver
-	hasLossDeclaration func() bool
+	ctx               context.Context
+	options           *HostOptions
+	clock             *clock.Shared
+	transport         *transport.Endpoint
+	listDrivers       func() []*driver
+	isMachineDeclared func(topology.Peer) bool
 
 	signal wakeup.Signal
 	// callLocks allows one call per peer, so that frequent rounds do not accumulate calls to a paused peer.

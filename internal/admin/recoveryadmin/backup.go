@@ -3,10 +3,12 @@ package recoveryadmin
 import (
 	"context"
 	"path/filepath"
+	"slices"
 
 	"restripe/internal/admin/backup"
 	"restripe/internal/admin/deploy"
 	"restripe/internal/base/keyring"
+	"restripe/internal/cluster"
 )
 
 // BackUpMetadata writes a backup into a new directory.
@@ -41,7 +43,9 @@ func (client *Client) RestoreMetadata(
 	if err != nil {
 		return nil, err
 	}
-	if err := client.WaitUntilReady(ctx, nil); err != nil {
+	isActivation := func(entry cluster.Restriction) bool { return entry.Kind == cluster.MasterKeyActivation }
+	err = client.WaitUntilReady(ctx, nil)
+	if err != nil || !slices.ContainsFunc(report.RepeatedRestrictions, isActivation) {
 		return report, err
 	}
 	// The backup may precede the cluster's first master key.

@@ -226,18 +226,30 @@ func (planner *planner) fetchIdleBucket(ctx context.Context, id bucketmeta.Bucke
 	return bucket, err
 }
 
-// beginTransfer omits a transfer that would not serve its reason, and that a merge would therefore undo without end.
+// isTransferUseful is false for a transfer that would not serve its reason, and that a merge would therefore undo
+// without end. A range with an oversized key stays a neighbour after its merge.
+func isTransferUseful(
+	reader tablet.Reader, request metadata.InspectionRequest, reason bucketmeta.TransferReason,
+) (bool, error) {
+	if reason == bucketmeta.Merge {
+		hasOversizedKey, err := metadata.ContainsOversizedKey(reader, request.Bucket, request.Keys)
+		return !hasOversizedKey, err
+	}
+	inspection, err := metadata.ReadKeyInspection(reader, request)
+	return inspection.HasMovableKey || !inspection.HasOversizedKey && reason != bucketmeta.SizeSplit, err
+}
+
 func (planner *planner) beginTransfer(
 	ctx context.Context, bucket bucketmeta.Bucket, region keyspace.Region, destination tablet.ID,
 	reason bucketmeta.TransferReason,
 ) error {
-	inspection, err := tablet.ViewUnconfirmed(planner.leader, func(reader tablet.Reader) (metadata.KeyInspection, error) {
-		return metadata.ReadKeyInspection(reader, metadata.InspectionRequest{Bucket: bucket.ID, Keys: region.Keys})
+	isUseful, err := tablet.ViewUnconfirmed(planner.leader, func(reader tablet.Reader) (bool, error) {
+		return isTransferUseful(reader, metadata.InspectionRequest{Bucket: bucket.ID, Keys: region.Keys}, reason)
 	})
 	if err != nil {
 		return err
 	}
-	if !inspection.HasMovableKey && (inspection.HasOversizedKey || reason == bucketmeta.SizeSplit) {
+	if !isUseful {
 		return errNoTransfer
 	}
 	_, err = bucketmeta.BeginTransfer.Call(ctx, planner.cluster.Router, metadata.RootTablet,
