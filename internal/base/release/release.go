@@ -19,7 +19,7 @@ const (
 	// MinLevel is the oldest level whose formats this binary can write. It reads the data of all earlier ones.
 	MinLevel Level = 4
 	// MaxLevel is the newest level that this binary knows.
-	MaxLevel = Level5
+	MaxLevel Level = Level5
 	// Level5 has the fields, files and calls that docs/reference/formats.md marks as "level 5".
 	Level5 Level = 5
 )
