@@ -170,10 +170,18 @@ func TestSnapshotsReplaceOneReplicaAtATime(t *testing.T) {
 			waitUntil(t, "the log is truncated", func() bool { return d.status.Load().TruncatedIndex >= appliedIndex })
 		}
 	}
+	var stagingCount atomic.Int32
+	var hasOverlap atomic.Bool
 	// Without a reserve, which would take the free space, it holds the floor and one and a half tablets.
 	small.onOperation.Store(new(func(operation errorfs.Op) error {
 		if strings.Contains(operation.Path, "reserve-") && operation.Kind == errorfs.OpOpen {
 			return syscall.EPERM
+		}
+		if strings.HasSuffix(operation.Path, ".dbtmp") && operation.Kind == errorfs.OpCreate {
+			hasOverlap.CompareAndSwap(false, stagingCount.Add(1) > 1)
+			// The leaders begin their snapshots within this time.
+			time.Sleep(500 * time.Millisecond)
+			stagingCount.Add(-1)
 		}
 		return nil
 	}))
@@ -185,6 +193,7 @@ func TestSnapshotsReplaceOneReplicaAtATime(t *testing.T) {
 	}
 	require.ElementsMatch(t, drivers, small.host.listDrivers(), "no replica was deleted")
 	require.False(t, small.hasFilled.Load())
+	require.False(t, hasOverlap.Load(), "two snapshots were staged at once")
 }
 
 func TestDiskThatIsTooSmallForASnapshotCountsAsFull(t *testing.T) {
