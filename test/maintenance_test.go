@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/admin/statusadmin"
 	"restripe/internal/devtools/devcluster"
 	"restripe/internal/devtools/workload"
 )
@@ -55,4 +56,33 @@ func TestMaintenanceOfGatewayEndsAfterLoadBalancerCanHavePolledIt(t *testing.T) 
 	cluster.runAdminCommand("node", "maintenance", "end", gateway.Name, "--wait")
 	require.Greater(t, time.Since(startedAt), 2*loadBalancerPollInterval)
 	require.True(t, isGatewayReady("http://"+gateway.S3Address))
+}
+
+// F1004.
+func TestMaintenanceEndsBesideADeadNode(t *testing.T) {
+	for state, repairDelay := range map[string]string{"lost": "1s", "down": "1h"} {
+		t.Run(state, func(t *testing.T) {
+			c := startRoleCluster(t, 1, repairDelay)
+			dead, restarted := c.storageNames[0], c.storageNames[1]
+			c.killNodes(dead)
+			c.waitForStatus("the killed node is "+state, func(status statusadmin.Status) bool {
+				return findNodeStatus(t, status, dead).State == state
+			})
+			c.runAdminCommand("node", "maintenance", "start", "--force", "--rack", dead, "--rack", restarted)
+			c.killNodes(restarted)
+			endArguments := []string{"node", "maintenance", "end", "--wait", "--rack", dead, "--rack", restarted}
+			requireFailure(t, c.newAdminCommand(append(endArguments, "--timeout", "5s")...), "timeout")
+			c.startNodes(restarted)
+			c.runAdminCommand(append(endArguments, "--timeout", "1m")...)
+			for _, node := range decodeJSON[statusadmin.Status](t, c.runAdminCommand("status", "--json")).Nodes {
+				require.Zero(t, node.MaintenanceExpiry, node.Name)
+			}
+		})
+	}
+}
+
+func findNodeStatus(t *testing.T, status statusadmin.Status, name string) statusadmin.NodeStatus {
+	index := slices.IndexFunc(status.Nodes, func(node statusadmin.NodeStatus) bool { return node.Name == name })
+	require.GreaterOrEqual(t, index, 0, name)
+	return status.Nodes[index]
 }

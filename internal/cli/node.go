@@ -206,7 +206,8 @@ func newMaintenanceEndCommand() *cobra.Command {
 	return setNodeAction(command, false, func(
 		ctx context.Context, client *admin.Client, selector cluster.NodeSelector,
 	) error {
-		return printOnSuccess(command, "The maintenance has ended.", client.EndMaintenance(ctx, selector, *shouldWait))
+		return printOnSuccess(command, "The maintenance has ended.",
+			client.EndMaintenance(ctx, selector, *shouldWait, display.NewPendingPrinter(command.ErrOrStderr())))
 	})
 }
 

@@ -113,7 +113,9 @@ func newNodeReport(selected selection, usage reporting.UsageReport) *NodeReport 
 // intentChange describes a change to each of some nodes. Any field may be zero.
 type intentChange struct {
 	// check is atomic with the change.
-	check               func(selection) error
+	check func(selection) error
+	// isOmitted runs after check, and selects the nodes that stay unchanged.
+	isOmitted           func(cluster.Node) bool
 	apply               func(*cluster.Node)
 	maintenanceDuration time.Duration
 }
@@ -147,6 +149,9 @@ func (client *Client) tryChangeIntents(ctx context.Context, selector cluster.Nod
 		}
 	}
 	for _, node := range selected.nodes {
+		if change.isOmitted != nil && change.isOmitted(node) {
+			continue
+		}
 		if change.apply != nil {
 			change.apply(&node)
 		}

@@ -40,10 +40,12 @@ type StopReport struct {
 	MinFaultTolerance int `json:"min_fault_tolerance"`
 	// Reasons is empty if the stop is safe.
 	Reasons []string `json:"reasons"`
+	// OmittedNodes are those of Nodes that a maintenance does not cover, because they were down before it.
+	OmittedNodes []string `json:"omitted_nodes,omitempty"`
 	// leaderCount is the number of tablets that the nodes lead and could hand over. openCount volumes on them take
 	// writes.
 	leaderCount, openCount int
-	// lacksMaintenance is true if one of Nodes is not in maintenance.
+	// lacksMaintenance is true if one of Nodes is neither in maintenance nor omitted.
 	lacksMaintenance bool
 }
 
@@ -65,7 +67,7 @@ func (client *Client) CheckStop(ctx context.Context, selector cluster.NodeSelect
 	if err != nil {
 		return nil, err
 	}
-	return client.checkStop(ctx, selected)
+	return client.checkStop(ctx, selected, false)
 }
 
 // probeSelection returns selected under a map that has the verdicts of fresh probes, and the nodes that are
@@ -82,7 +84,8 @@ func (client *Client) probeSelection(ctx context.Context, selected selection) (s
 	return selected.updateMap(clusterMap), unresponsive, nil
 }
 
-func (client *Client) checkStop(ctx context.Context, selected selection) (*StopReport, error) {
+// checkStop sets OmittedNodes only if mayOmitNodes is set.
+func (client *Client) checkStop(ctx context.Context, selected selection, mayOmitNodes bool) (*StopReport, error) {
 	startedAt := time.Now()
 	// Every node is probed first, so a restart that the map has missed counts too.
 	unresponsive, err := client.ListUnresponsiveNodes(ctx)
@@ -116,6 +119,9 @@ func (client *Client) checkStop(ctx context.Context, selected selection) (*StopR
 			english.PluralWord(preview.Refusals.VolumeCount, "is", "are")+" at risk"))
 	}
 	selected = selected.updateMap(clusterMap)
+	if mayOmitNodes {
+		report.OmittedNodes = listEarlierOutages(selected.nodes)
+	}
 	report.addNodes(stopped, selected.nodes)
 	if slices.ContainsFunc(selected.nodes, cluster.Node.IsUpStorage) {
 		report.Reasons = append(report.Reasons,
@@ -128,10 +134,28 @@ func (client *Client) checkStop(ctx context.Context, selected selection) (*StopR
 	return report, nil
 }
 
+// listEarlierOutages names the nodes that are down outside a maintenance. One of their rack or host must neither delay
+// their repair nor wait for their return. The result is empty if all nodes have failed, since their outage is then the
+// subject of the maintenance.
+func listEarlierOutages(nodes []cluster.Node) (names []string) {
+	if !slices.ContainsFunc(nodes, func(node cluster.Node) bool {
+		return node.State == cluster.NodeUp || node.IsInMaintenance()
+	}) {
+		return nil
+	}
+	for _, node := range nodes {
+		if node.State == cluster.NodeDown && !node.IsInMaintenance() {
+			names = append(names, node.Name)
+		}
+	}
+	return names
+}
+
 func (report *StopReport) addNodes(stopped *cluster.Map, nodes []cluster.Node) {
 	for _, node := range nodes {
 		report.Nodes = append(report.Nodes, node.Name)
-		report.lacksMaintenance = report.lacksMaintenance || !stopped.Nodes[node.ID].IsInMaintenance()
+		report.lacksMaintenance = report.lacksMaintenance ||
+			!stopped.Nodes[node.ID].IsInMaintenance() && !slices.Contains(report.OmittedNodes, node.Name)
 	}
 	for _, node := range stopped.ListNodes(func(node cluster.Node) bool {
 		return node.State == cluster.NodeDown || node.State == cluster.NodeLost
@@ -213,15 +237,17 @@ type MaintenanceRequest struct {
 func (client *Client) StartMaintenance(
 	ctx context.Context, request MaintenanceRequest, onProgress func(pending string),
 ) (report *StopReport, err error) {
+	mayOmitNodes := len(request.Names) == 0
+	isOmitted := func(node cluster.Node) bool { return slices.Contains(report.OmittedNodes, node.Name) }
 	check := func(selected selection) (err error) {
-		if report, err = client.checkStop(ctx, selected); err != nil || request.IsForced {
+		if report, err = client.checkStop(ctx, selected, mayOmitNodes); err != nil || request.IsForced {
 			return err
 		}
 		return report.GetError()
 	}
 	err = client.WaitUntil(ctx, func() (string, error) {
 		err := client.changeIntents(ctx, request.NodeSelector,
-			intentChange{check: check, maintenanceDuration: request.Duration})
+			intentChange{check: check, isOmitted: isOmitted, maintenanceDuration: request.Duration})
 		if request.ShouldWait && errkind.GetKind(err) == ErrUnsafeStop {
 			onProgress(err.Error())
 			return err.Error(), nil
@@ -233,7 +259,11 @@ func (client *Client) StartMaintenance(
 	}
 	// Only now can no volume be opened on the nodes or move to them, so the check is repeated.
 	err = client.WaitUntil(ctx, func() (pending string, err error) {
-		if report, err = client.CheckStop(ctx, request.NodeSelector); err == nil {
+		selected, err := client.selectNodes(ctx, request.NodeSelector)
+		if err != nil {
+			return "", err
+		}
+		if report, err = client.checkStop(ctx, selected, mayOmitNodes); err == nil {
 			pending, err = report.describePendingStop(request.IsForced)
 		}
 		onProgress(pending)
@@ -249,7 +279,7 @@ func (report *StopReport) describePendingStop(isForced bool) (string, error) {
 	switch {
 	case report.lacksMaintenance && (isBusy || !isForced):
 		return "", errkind.Conflict.Errorf("the maintenance has expired or been ended before the nodes could be " +
-			"stopped")
+			"stopped, or another selected node has come up")
 	case !report.IsSafe && !isForced:
 		return "maintenance has started, but " + report.GetError().Error(), nil
 	case isBusy:
@@ -259,37 +289,79 @@ func (report *StopReport) describePendingStop(isForced bool) (string, error) {
 	return "", nil
 }
 
-// EndMaintenance returns the selected nodes to service. One that has been down for the repair delay is then lost.
-func (client *Client) EndMaintenance(ctx context.Context, selector cluster.NodeSelector, shouldWait bool) error {
-	if shouldWait {
-		if err := client.WaitUntil(ctx, func() (string, error) {
-			return client.describeAbsentNode(ctx, selector)
-		}); err != nil {
-			return err
-		}
+// EndMaintenance returns the selected nodes to service. One that has been down for the repair delay is then lost. With
+// shouldWait, it returns each awaited node once that is up.
+func (client *Client) EndMaintenance(
+	ctx context.Context, selector cluster.NodeSelector, shouldWait bool, onProgress func(pending string),
+) error {
+	if !shouldWait {
+		return client.clearMaintenance(ctx, selector, nil)
 	}
-	hasGateway := false
-	err := client.changeIntents(ctx, selector, intentChange{apply: func(node *cluster.Node) {
-		node.Intent.MaintenanceExpiry = 0
-		hasGateway = hasGateway || node.HasRole(config.RoleGateway)
-	}})
-	if err != nil || !shouldWait || !hasGateway {
+	var initial selection
+	err := client.WaitUntil(ctx, func() (string, error) {
+		unresponsive, err := client.ListUnresponsiveNodes(ctx)
+		if err != nil {
+			return "", err
+		}
+		selected, err := client.selectNodes(ctx, selector)
+		if err != nil {
+			return "", err
+		}
+		if initial.Map == nil {
+			initial = selected
+		}
+		awaited, err := listAwaitedNodes(initial.nodes, selected.nodes, unresponsive, len(selector.Names) > 0)
+		if err != nil {
+			return "", err
+		}
+		isAwaited := func(node cluster.Node) bool { return slices.Contains(awaited, node.Name) }
+		if slices.ContainsFunc(selected.nodes, func(node cluster.Node) bool {
+			return node.IsInMaintenance() && !isAwaited(node)
+		}) {
+			err = client.clearMaintenance(ctx, selector, isAwaited)
+		}
+		if err != nil || len(awaited) == 0 {
+			return "", err
+		}
+		pending := describe.JoinNames(awaited) + english.PluralWord(len(awaited), " is", " are") + " not up"
+		onProgress(pending)
+		return pending, nil
+	})
+	isGateway := func(node cluster.Node) bool { return node.HasRole(config.RoleGateway) }
+	if err != nil || !slices.ContainsFunc(initial.nodes, isGateway) {
 		return err
 	}
 	return clock.Sleep(ctx, loadBalancerDelay)
 }
 
-// describeAbsentNode names a selected node that does not answer a probe now, if there is one.
-func (client *Client) describeAbsentNode(ctx context.Context, selector cluster.NodeSelector) (string, error) {
-	unresponsive, err := client.ListUnresponsiveNodes(ctx)
-	if err != nil {
-		return "", err
-	}
-	selected, err := client.selectNodes(ctx, selector)
-	for _, node := range selected.nodes {
-		if node.State != cluster.NodeUp || slices.Contains(unresponsive, node.ID) {
-			return fmt.Sprintf("node %s is not up", node.Name), nil
+func (client *Client) clearMaintenance(
+	ctx context.Context, selector cluster.NodeSelector, isOmitted func(cluster.Node) bool,
+) error {
+	return client.changeIntents(ctx, selector, intentChange{
+		isOmitted: isOmitted, apply: func(node *cluster.Node) { node.Intent.MaintenanceExpiry = 0 },
+	})
+}
+
+// listAwaitedNodes names those of nodes that are expected back and not up. initial has their records from the start of
+// the wait. Unless areNamed is set, it omits the nodes that were lost then, and those that the maintenance of the
+// others does not cover. It fails if a node has become lost because its maintenance has expired.
+func listAwaitedNodes(
+	initial, nodes []cluster.Node, unresponsive []topology.NodeID, areNamed bool,
+) (names []string, err error) {
+	wasInMaintenance := map[string]bool{}
+	for _, node := range initial {
+		if node.IsInMaintenance() && node.State != cluster.NodeLost {
+			wasInMaintenance[node.Name] = true
 		}
 	}
-	return "", err
+	for _, node := range nodes {
+		switch isLost := node.State == cluster.NodeLost; {
+		case node.State == cluster.NodeUp && !slices.Contains(unresponsive, node.ID):
+		case isLost && wasInMaintenance[node.Name]:
+			return nil, errkind.Conflict.Errorf("node %s has not returned from its maintenance, and is lost", node.Name)
+		case areNamed || wasInMaintenance[node.Name] || !isLost && len(wasInMaintenance) == 0:
+			names = append(names, node.Name)
+		}
+	}
+	return names, nil
 }

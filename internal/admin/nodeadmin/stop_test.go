@@ -80,7 +80,7 @@ func TestStopCheckAcceptsNoReplyFromBeforeItsStart(t *testing.T) {
 	// A loaded machine can make the root unavailable for a while.
 	for err = errkind.Unavailable; errors.Is(err, errkind.Unavailable); {
 		startedAt = time.Now()
-		_, err = client.checkStop(t.Context(), selection{})
+		_, err = client.checkStop(t.Context(), selection{}, false)
 	}
 	require.ErrorContains(t, err, "the test root has no report")
 	require.GreaterOrEqual(t, oldestReplyTime.Load().Sub(startedAt), time.Duration(0))
@@ -135,4 +135,35 @@ func TestStopCheckCoversEveryStepOfAChangeOfMembers(t *testing.T) {
 		require.Len(t, report.Reasons, 1, "%+v", testCase)
 		require.Contains(t, report.Reasons[0], testCase.expectedReason, "%+v", testCase)
 	}
+}
+
+func newStoppedNode(name string, state cluster.NodeState, expiry int64) cluster.Node {
+	return cluster.Node{
+		NodeInfo: cluster.NodeInfo{Name: name}, State: state, Intent: cluster.NodeIntent{MaintenanceExpiry: expiry},
+	}
+}
+
+// F1004.
+func TestMaintenanceAwaitsOnlyTheNodesThatItHasStopped(t *testing.T) {
+	stopped, returned := newStoppedNode("stopped", cluster.NodeDown, 1), newStoppedNode("returned", cluster.NodeUp, 1)
+	down, lost := newStoppedNode("down", cluster.NodeDown, 0), newStoppedNode("lost", cluster.NodeLost, 1)
+	require.Equal(t, []string{"down"}, listEarlierOutages([]cluster.Node{down, stopped}))
+	require.Empty(t, listEarlierOutages([]cluster.Node{down, down}), "the maintenance of a failed host")
+
+	for _, test := range []struct {
+		nodes    []cluster.Node
+		areNamed bool
+		expected []string
+	}{
+		{[]cluster.Node{stopped, returned, down, lost}, false, []string{"stopped"}},
+		{[]cluster.Node{stopped, returned, down, lost}, true, []string{"stopped", "down", "lost"}},
+		{[]cluster.Node{down, lost}, false, []string{"down"}},
+	} {
+		awaited, err := listAwaitedNodes(test.nodes, test.nodes, nil, test.areNamed)
+		require.NoError(t, err)
+		require.Equal(t, test.expected, awaited)
+	}
+	expired := newStoppedNode("stopped", cluster.NodeLost, 0)
+	_, err := listAwaitedNodes([]cluster.Node{stopped}, []cluster.Node{expired}, nil, false)
+	require.ErrorContains(t, err, "node stopped has not returned")
 }

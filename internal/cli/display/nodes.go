@@ -88,6 +88,10 @@ func PrintNodeReport(output io.Writer, report *nodeadmin.NodeReport) {
 
 // PrintStopReport prints the verdict on a stop.
 func PrintStopReport(output io.Writer, report *nodeadmin.StopReport) {
+	if len(report.OmittedNodes) > 0 {
+		fmt.Fprintf(output, "Down already, and not in maintenance unless selected by name: %s.\n",
+			describe.JoinNames(report.OmittedNodes))
+	}
 	if err := report.GetError(); err != nil {
 		fmt.Fprintln(output, "Warning:", err)
 		return
