@@ -12,6 +12,7 @@ import (
 	"restripe/internal/base/datakey"
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/keyring"
+	"restripe/internal/cluster"
 	"restripe/internal/cluster/access"
 	"restripe/internal/config"
 	"restripe/internal/gateway/s3/sse"
@@ -48,6 +49,13 @@ type ActivationRisks struct {
 	MayLoseKeys bool
 }
 
+// listGateways omits removed nodes, and the former ID of a replaced disk, which stays in the map during its repair.
+func listGateways(clusterMap *cluster.Map) []cluster.Node {
+	return clusterMap.ListNodes(func(node cluster.Node) bool {
+		return node.HasRole(config.RoleGateway) && node.State != cluster.NodeReplaced
+	})
+}
+
 // syncGateways returns once each gateway that answers has the latest ring.
 func (client *Client) syncGateways(ctx context.Context) ([]GatewayMasterKeys, error) {
 	clusterMap, err := client.Cluster.SyncMap(ctx)
@@ -59,10 +67,7 @@ func (client *Client) syncGateways(ctx context.Context) ([]GatewayMasterKeys, er
 	var gateways []GatewayMasterKeys
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
-	for _, node := range clusterMap.Nodes {
-		if !node.HasRole(config.RoleGateway) || node.Intent.IsRemoved {
-			continue
-		}
+	for _, node := range listGateways(clusterMap) {
 		calls.Go(func() {
 			fingerprints, err := access.SyncVault.Call(ctx, client.Cluster.RPC, node.GetPeer(), metadata.Empty{})
 			gateway := GatewayMasterKeys{Name: node.Name, MasterKeys: fingerprints, err: err}
