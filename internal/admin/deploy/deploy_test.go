@@ -215,3 +215,33 @@ func TestMasterKeyReachesOnlyGatewaysAndIsNeverReplaced(t *testing.T) {
 	require.NoFileExists(t, adminPath)
 	require.NoFileExists(t, gatewayPath)
 }
+
+// F1002.
+func TestOnlyARetiredMasterKeyLeavesTheGateways(t *testing.T) {
+	directory, options := t.TempDir(), NewDefaultOptions()
+	hosts, err := ParseHosts("a roles=gateway\nb roles=metadata,storage")
+	require.NoError(t, err)
+	keys := keyring.MasterKeys{keyring.GenerateMasterKey(), keyring.GenerateMasterKey()}
+	deployKeys := func(masters keyring.MasterKeys, ring keyring.Ring, ringErr error) error {
+		require.NoError(t, config.WriteMasterKeys(filepath.Join(directory, config.MasterKeyFileName), masters))
+		options.FetchKeyRing = func() (keyring.Ring, error) { return ring, ringErr }
+		_, err := WriteFiles(directory, hosts, options)
+		return err
+	}
+	first := keyring.NewRing(keys[:1])
+	rotated, err := first.RotateKeys(keys)
+	require.NoError(t, err)
+	rotatedWithLoss, err := first.RotateKeys(keys[1:])
+	require.NoError(t, err)
+	require.NoError(t, deployKeys(keys, keyring.Ring{}, os.ErrDeadlineExceeded))
+
+	require.ErrorContains(t, deployKeys(keys[1:], rotated, os.ErrDeadlineExceeded), "lacks master key")
+	require.ErrorContains(t, deployKeys(keys[1:], first, nil), "has not retired")
+	require.ErrorContains(t, deployKeys(keys[1:], rotatedWithLoss, nil), "has not retired")
+	require.ErrorContains(t, deployKeys(keys[:1], first, nil), "has not retired")
+	require.ErrorContains(t, deployKeys(keys[:1], rotated, nil), "has not retired")
+	require.NoError(t, deployKeys(keys[1:], rotated, nil))
+	copied, err := keyring.ReadMasterKeys(filepath.Join(directory, hostsSubdirectory, "a", config.MasterKeyFileName))
+	require.NoError(t, err)
+	require.Equal(t, keys[1:], copied)
+}

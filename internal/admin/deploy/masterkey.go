@@ -2,10 +2,12 @@ package deploy
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/keyring"
@@ -13,8 +15,9 @@ import (
 )
 
 // loadMasterKeys creates the master key of a new cluster. It returns none for an existing cluster that has none.
-// It fails if a host's directory has a key that the administrator's file lacks, because that key would be overwritten.
-func loadMasterKeys(directory string) (keyring.MasterKeys, error) {
+// It fails if a host's directory has a key that the administrator's file lacks, because that key would be overwritten,
+// unless the cluster has retired it.
+func loadMasterKeys(directory string, fetchRing func() (keyring.Ring, error)) (keyring.MasterKeys, error) {
 	if err := config.CreateFirstMasterKey(directory); err != nil {
 		return nil, err
 	}
@@ -27,16 +30,28 @@ func loadMasterKeys(directory string) (keyring.MasterKeys, error) {
 	if err != nil {
 		return nil, err
 	}
+	fetchRing = sync.OnceValues(fetchRing)
 	for _, copyPath := range copyPaths {
 		copyPath = filepath.Join(directory, copyPath)
 		copied, err := keyring.ReadMasterKeys(copyPath)
 		if err != nil {
 			return nil, err
 		}
-		for _, key := range copied {
-			if !masters.HasKey(key.Fingerprint) {
-				return nil, errkind.Conflict.Errorf("%s lacks master key %s, which %s has: restore it from that file",
-					path, key.Fingerprint, copyPath)
+		for index, key := range copied {
+			if masters.HasKey(key.Fingerprint) {
+				continue
+			}
+			missingErr := errkind.Conflict.Errorf("%s lacks master key %s, which %s has", path, key.Fingerprint, copyPath)
+			ring, err := fetchRing()
+			if err != nil {
+				return nil, fmt.Errorf("%w: restore it from that file, or repeat the command once the cluster can confirm "+
+					"that the key is retired: %w", missingErr, err)
+			}
+			// A key that follows the active one may be about to be activated, or a restore has undone its activation.
+			active := ring.GetMasterKey()
+			if !masters.HasKey(active) || !copied[index+1:].HasKey(active) ||
+				slices.Contains(ring.ListMasterKeys(), key.Fingerprint) {
+				return nil, fmt.Errorf("%w, and the cluster has not retired: restore it from that file", missingErr)
 			}
 		}
 	}
