@@ -48,3 +48,16 @@ func (locks *keyLocks) addUsers(key string, delta int) *keyLock {
 	}
 	return lock
 }
+
+// KeyQueue serializes a client's operations that would conflict in a tablet. Its zero value is ready for use.
+type KeyQueue struct{ locks keyLocks }
+
+// RunInOrder runs operation once the earlier calls with the same key have returned.
+func (queue *KeyQueue) RunInOrder(ctx context.Context, key string, operation func() error) error {
+	release, err := queue.locks.acquireLock(ctx, key)
+	if err != nil {
+		return err
+	}
+	defer release()
+	return operation()
+}

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"restripe/internal/metadata"
 	"restripe/internal/metadata/bucketmeta"
 	"restripe/internal/metadata/lifecycle"
+	"restripe/internal/tablet/routing"
 )
 
 func TestConcurrentRequestsAreNotRefused(t *testing.T) {
@@ -28,6 +30,7 @@ func TestConcurrentRequestsAreNotRefused(t *testing.T) {
 		"PartReadDuringOverwrites": testPartReadDuringOverwrites, "LargestDeleteObjects": testLargestDeleteObjects,
 		"RejectedBucketDeletion": testRejectedBucketDeletion, "RenewalBehindClosedMarker": testRenewalBehindClosedMarker,
 		"ConcurrentChanges": testConcurrentChanges, "AbandonedChange": testAbandonedChange,
+		"CostOfConcurrentChanges": testCostOfConcurrentChanges,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, c) })
 	}
@@ -162,4 +165,28 @@ func testAbandonedChange(t *testing.T, c *testCluster) {
 	g.interruptChange(enableVersioning, 0)
 	require.Eventually(t, func() bool { return !g.fetchBucket().IsChanging }, time.Minute, 50*time.Millisecond)
 	require.True(t, g.isPutVersioned("key"))
+}
+
+// F1008. An attempt calls each tablet and the root once, and a lost one also fetches the bucket.
+func testCostOfConcurrentChanges(t *testing.T, c *testCluster) {
+	const changeCount, maxAttemptsPerChange = 80, 5
+	gateways := []*gateway{c.createBucket(t), c.startGateway(t)}
+	var callCount atomic.Int64
+	ctx := routing.WithAttemptCheck(c.ctx, func() error {
+		callCount.Add(1)
+		return nil
+	})
+	var changes sync.WaitGroup
+	for index := range changeCount {
+		changes.Go(func() {
+			g := gateways[index%len(gateways)]
+			rules := lifecycle.Rules{{ID: fmt.Sprint(index), Status: lifecycle.Enabled, Expiration: &lifecycle.Expiration{Days: new(1)}}}
+			assert.NoError(t, g.ChangeConfiguration(ctx, g.bucket, bucketmeta.ConfigurationChange{
+				Field: bucketmeta.LifecycleField, Values: bucketmeta.Configuration{Lifecycle: rules},
+			}))
+		})
+	}
+	changes.Wait()
+	require.GreaterOrEqual(t, callCount.Load(), int64(changeCount))
+	require.Less(t, callCount.Load(), int64(changeCount*maxAttemptsPerChange*(tabletCount+2)))
 }

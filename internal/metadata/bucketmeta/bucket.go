@@ -47,6 +47,9 @@ const ErrBucketNameTaken errkind.Kind = "bucket name taken"
 
 func (bucket Bucket) getLockKey() string { return "bucket " + bucket.Name }
 
+// getOwnerLockKey is the lock key of the transactions that write the owner's bucket count.
+func (bucket Bucket) getOwnerLockKey() string { return "owner " + bucket.Owner }
+
 // Methods of the root tablet.
 const (
 	GetBucket tablet.Method[string, Bucket] = "metadata.GetBucket"
@@ -120,6 +123,14 @@ const (
 type DeletionRequest struct {
 	Bucket
 	Step DeletionStep
+}
+
+// getLockKey serializes the last step with the other changes of the owner's bucket count.
+func (request DeletionRequest) getLockKey() string {
+	if request.Step == FinishDeletion {
+		return request.getOwnerLockKey()
+	}
+	return request.Bucket.getLockKey()
 }
 
 // ApplyDeletionStep is the transaction of AdvanceDeletion.

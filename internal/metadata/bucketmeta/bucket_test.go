@@ -2,9 +2,12 @@ package bucketmeta
 
 import (
 	"fmt"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/metadata/lifecycle"
@@ -133,4 +136,28 @@ func TestSelectionOfUnpublishedBucketsReadsOnlyTheirRecords(t *testing.T) {
 	require.NoError(t, applyUpdate(f, ApplyDeletionStep, DeletionRequest{deleted, FinishDeletion}))
 	selected, _ = countReads(f, selectUnpublishedBuckets, ids)
 	require.Equal(t, ids[1:], selected)
+}
+
+// F1005.
+func TestConcurrentDeletionsOfOneOwnerDoNotConflict(t *testing.T) {
+	f := newFixture(t)
+	buckets := storeUnindexedBuckets(f, "owner", 50)
+	require.NoError(t, f.createBucket(Bucket{Name: "counted", Owner: "owner"}))
+	var attemptCount atomic.Int64
+	var deletions sync.WaitGroup
+	for _, bucket := range buckets {
+		deletions.Go(func() {
+			bucket, err := runUpdate(f, ApplyDeletionStep, DeletionRequest{bucket, BeginDeletion})
+			assert.NoError(t, err)
+			request := DeletionRequest{bucket, FinishDeletion}
+			_, err = tablet.Update(t.Context(), f.leader, tablet.RequestID{}, request.getLockKey(),
+				func(transaction *tablet.Transaction) (Bucket, error) {
+					attemptCount.Add(1)
+					return ApplyDeletionStep(transaction, request)
+				})
+			assert.NoError(t, err)
+		})
+	}
+	deletions.Wait()
+	require.EqualValues(t, len(buckets), attemptCount.Load())
 }

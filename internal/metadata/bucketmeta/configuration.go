@@ -140,8 +140,16 @@ func (request ChangeRequest) getLockKey() string { return Bucket{Name: request.N
 func serveChange(
 	ctx context.Context, leader *tablet.Leader, id tablet.RequestID, request ChangeRequest,
 ) (Bucket, error) {
+	lockKeys := []string{request.getLockKey()}
+	// A charged configuration may be checked, which rewrites the owner's bucket count. The transaction reports errors.
+	bucket, _ := tablet.ViewUnconfirmed(leader, func(reader tablet.Reader) (Bucket, error) {
+		return ReadBucket(reader, request.Name)
+	})
+	if changed, _ := request.ApplyChange(bucket.Configuration); changed.countChargedBytes() > 0 {
+		lockKeys = append(lockKeys, bucket.getOwnerLockKey())
+	}
 	return runWithBucketIndexes(ctx, leader, func() (Bucket, error) {
-		return tablet.Update(ctx, leader, id, request.getLockKey(), func(transaction *tablet.Transaction) (Bucket, error) {
+		return tablet.UpdateWithLocks(ctx, leader, id, lockKeys, func(transaction *tablet.Transaction) (Bucket, error) {
 			return withSpaceCheck(recordChange)(transaction, request)
 		})
 	})

@@ -88,7 +88,8 @@ func ServeCreateBucket(
 	bucket Bucket,
 ) (struct{}, error) {
 	return runWithBucketIndexes(ctx, leader, func() (struct{}, error) {
-		return tablet.Update(ctx, leader, id, "owner "+bucket.Owner, func(transaction *tablet.Transaction) (struct{}, error) {
+		lockKey := bucket.getOwnerLockKey()
+		return tablet.Update(ctx, leader, id, lockKey, func(transaction *tablet.Transaction) (struct{}, error) {
 			return withSpaceCheck(createBucket)(transaction, bucket)
 		})
 	})
