@@ -122,10 +122,6 @@ func TestOperationsNeedTheirRights(t *testing.T) {
 		{rawRequest{method: http.MethodDelete, target: "/bucket/key", headers: etagHeaders}, access.Delete | access.Read},
 		{rawRequest{method: http.MethodDelete, target: "/bucket/key", headers: headers{exchange.MatchSizeHeader: "7"}}, access.Delete | access.Read},
 		{rawRequest{method: http.MethodDelete, target: "/bucket/key", headers: headers{exchange.MatchModifiedHeader: "2026-01-01T00:00:00Z"}}, access.Delete | access.Read},
-		{
-			rawRequest{method: http.MethodPost, target: "/bucket?delete", body: "<Delete><Object><Key>key</Key></Object><Object><Key>other</Key><ETag>etag</ETag></Object></Delete>"},
-			access.Delete | access.Read,
-		},
 		{rawRequest{method: http.MethodDelete, target: "/bucket/key?versionId=null"}, access.Delete | access.DeleteVersion},
 		{rawRequest{method: http.MethodPut, target: "/bucket/key", headers: lockHeaders}, access.Write | access.SetRetention},
 		{rawRequest{method: http.MethodPost, target: "/bucket/key?uploads", headers: lockHeaders}, access.Write | access.SetRetention},
@@ -230,4 +226,23 @@ func TestRightToWriteDoesNotAllowRetention(t *testing.T) {
 	fixture.requireStatus(http.StatusOK, request)
 	request.headers = headers{exchange.LockModeHeader: "COMPLIANCE", exchange.RetainUntilHeader: time.Now().UTC().AddDate(100, 0, 0).Format(time.RFC3339)}
 	fixture.requireStatus(http.StatusForbidden, request)
+}
+
+// F1006.
+func TestConditionalEntryWithoutTheRightToReadFailsAlone(t *testing.T) {
+	keys := newSingleKeyStore(access.Grant{Bucket: testBucket, Rights: access.Read | access.Delete})
+	keys.key.Grants["bucket/inbox/"] = access.AllRights &^ access.Read
+	for _, condition := range []string{
+		"<ETag>etag</ETag>", "<Size>7</Size>", "<LastModifiedTime>2026-01-01T00:00:00Z</LastModifiedTime>",
+	} {
+		fixture := newKeyFixture(t, keys)
+		fixture.storeObject("key", "content")
+		fixture.storeObject("inbox/key", "content")
+		body := fixture.requireStatus(http.StatusOK, newDeleteRequest("<Delete><Object><Key>key</Key></Object>"+
+			"<Object><Key>inbox/key</Key>"+condition+"</Object><Object><Key>other</Key>"+condition+"</Object></Delete>")).body
+		require.Contains(t, body, "<Deleted><Key>key</Key></Deleted>")
+		require.Contains(t, body, "<Error><Key>inbox/key</Key><Code>AccessDenied</Code>")
+		require.Equal(t, 1, strings.Count(body, "<Code>AccessDenied</Code>"))
+		fixture.requireContent("inbox/key", "content")
+	}
 }

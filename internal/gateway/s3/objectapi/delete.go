@@ -9,7 +9,6 @@ import (
 	"strings"
 
 	"restripe/internal/cluster/access"
-	"restripe/internal/gateway/object"
 	"restripe/internal/gateway/s3/apierror"
 	"restripe/internal/gateway/s3/auth"
 	"restripe/internal/gateway/s3/exchange"
@@ -56,22 +55,12 @@ func authorizeDeletion(request *exchange.Request, target metadata.DeleteTarget) 
 	if err == nil && target.BypassesGovernance {
 		err = request.RequireRightOn(object, access.BypassGovernance)
 	}
-	return err
-}
-
-// deleteTargets requires the read right if a condition names an ETag, size or time, since the outcome discloses it.
-func deleteTargets(
-	backend Backend, request *exchange.Request, targets ...metadata.DeleteTarget,
-) ([]object.DeleteResult, error) {
-	for _, target := range targets {
-		if condition := target.Condition; isExplicitETag(condition.IfMatch) || condition.Size != nil ||
-			!condition.ModifiedAt.IsZero() {
-			if err := request.RequireRightOn(auth.NewObjectTarget(request.Bucket, target.Key), access.Read); err != nil {
-				return nil, err
-			}
-		}
+	// The outcome discloses the ETag, size or time that a condition names.
+	if condition := target.Condition; err == nil &&
+		(isExplicitETag(condition.IfMatch) || condition.Size != nil || !condition.ModifiedAt.IsZero()) {
+		err = request.RequireRightOn(object, access.Read)
 	}
-	return backend.DeleteObjects(request.Context, request.Bucket, targets)
+	return err
 }
 
 // DeleteObject serves the S3 operation of that name.
@@ -97,7 +86,7 @@ func (handler Handler) DeleteObject(request *exchange.Request, response *exchang
 	if err := authorizeDeletion(request, target); err != nil {
 		return err
 	}
-	results, err := deleteTargets(handler.backend, request, target)
+	results, err := handler.backend.DeleteObjects(request.Context, request.Bucket, []metadata.DeleteTarget{target})
 	if err != nil {
 		return err
 	}
@@ -236,7 +225,7 @@ func (handler Handler) DeleteObjects(request *exchange.Request, response *exchan
 		}
 		targets = append(targets, target)
 	}
-	results, err := deleteTargets(handler.backend, request, targets...)
+	results, err := handler.backend.DeleteObjects(request.Context, request.Bucket, targets)
 	if err != nil {
 		return err
 	}
