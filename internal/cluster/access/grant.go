@@ -1,6 +1,7 @@
 package access
 
 import (
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -74,13 +75,21 @@ func (grants Grants) GetAnyRights(bucket string) (rights Rights) {
 // visitRights visits each set of rights that an object key with prefix can have.
 func (grants Grants) visitRights(bucket, prefix string, visit func(Rights)) {
 	visit(grants.GetRights(bucket, prefix))
+	var ownPrefixes []string
 	for scope, granted := range grants {
-		switch name, nested, _ := strings.Cut(scope, "/"); {
-		case nested == prefix || !strings.HasPrefix(nested, prefix):
-		case name == bucket:
+		if name, nested, _ := strings.Cut(scope, "/"); name == bucket {
+			ownPrefixes = append(ownPrefixes, nested)
+			if nested != prefix && strings.HasPrefix(nested, prefix) {
+				visit(granted)
+			}
+		}
+	}
+	// A grant of AllBuckets decides on its own prefix, unless one of the bucket does, which has been visited.
+	for scope, granted := range grants {
+		nested, isShared := strings.CutPrefix(scope, AllBuckets+"/")
+		if isShared && nested != prefix && strings.HasPrefix(nested, prefix) &&
+			!slices.ContainsFunc(ownPrefixes, func(own string) bool { return strings.HasPrefix(nested, own) }) {
 			visit(granted)
-		case name == AllBuckets:
-			visit(grants.GetRights(bucket, nested))
 		}
 	}
 }

@@ -2,8 +2,11 @@ package access
 
 import (
 	"math/rand/v2"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -90,4 +93,24 @@ func TestOnlyKeysOfEarlierReleasesGainTheNewRights(t *testing.T) {
 	decoded, err := codec.Decode[Key](codec.Encode(key))
 	require.NoError(t, err)
 	require.Equal(t, key, decoded)
+}
+
+// F1007. The minimum of several runs omits the pauses of a busy machine.
+func TestRightsOfABucketTakeTimeLinearInTheGrants(t *testing.T) {
+	grants := Grants{}
+	for index := range 1000 {
+		grants[Grant{Bucket: AllBuckets, Prefix: strconv.Itoa(index) + "/"}.getScope()] = Read
+	}
+	measureMinDuration := func(getRights func() Rights) time.Duration {
+		durations := make([]time.Duration, 20)
+		for index := range durations {
+			startedAt := time.Now()
+			rights := getRights()
+			durations[index] = time.Since(startedAt)
+			require.Equal(t, Read, rights)
+		}
+		return slices.Min(durations)
+	}
+	scanDuration := measureMinDuration(func() Rights { return grants.GetRights("bucket", "1/") })
+	require.Less(t, measureMinDuration(func() Rights { return grants.GetAnyRights("bucket") }), 50*scanDuration)
 }

@@ -45,15 +45,19 @@ func (handler Handler) ListBuckets(request *exchange.Request, response *exchange
 	region := cmp.Or(request.Query.Get("bucket-region"), exchange.DefaultRegion)
 	buckets = slices.SortedFunc(
 		slices.Values(buckets), func(left, right object.BucketInfo) int { return strings.Compare(left.Name, right.Name) })
-	buckets = slices.DeleteFunc(buckets, func(bucket object.BucketInfo) bool {
-		return bucket.Name <= after || !strings.HasPrefix(bucket.Name, prefix) ||
-			request.Caller.GetKey().Grants.GetAnyRights(bucket.Name) == 0
-	})
 	result := listBucketsResult{Owner: request.GetOwner(), Prefix: xmldoc.Text(prefix)}
-	if len(buckets) > limit {
-		buckets, result.ContinuationToken = buckets[:limit], encodeContinuationToken(buckets[limit-1].Name)
-	}
+	grants := request.Caller.GetKey().Grants
 	for _, bucket := range buckets {
+		if err := request.Context.Err(); err != nil {
+			return err
+		}
+		if bucket.Name <= after || !strings.HasPrefix(bucket.Name, prefix) || grants.GetAnyRights(bucket.Name) == 0 {
+			continue
+		}
+		if len(result.Buckets.Bucket) == limit {
+			result.ContinuationToken = encodeContinuationToken(result.Buckets.Bucket[limit-1].Name)
+			break
+		}
 		result.Buckets.Bucket = append(
 			result.Buckets.Bucket, bucketEntry{bucket.Name, xmldoc.FormatTimestamp(bucket.CreatedAt), region})
 	}
