@@ -19,6 +19,8 @@ const (
 	lifecycleIdleFactor = 4
 	// maxUncommittedPages bounds the pages without due records that the next leader has to scan again.
 	maxUncommittedPages = 64
+	// maxConsecutivePasses keeps a bucket that always needs another pass from delaying the tablet's other buckets.
+	maxConsecutivePasses = 2
 )
 
 // lifecyclePhase is the table that a pass is scanning.
@@ -31,13 +33,13 @@ const (
 	finishedPhase
 )
 
-// lifecycleCursor is the progress of the latest pass over a bucket. A configuration change resets it.
+// lifecycleCursor is the progress of the latest pass over a bucket.
 type lifecycleCursor struct {
 	// Day is the midnight before the start of the pass.
 	Day   time.Time      `cbor:"1,keyasint,omitzero"`
 	Phase lifecyclePhase `cbor:"2,keyasint,omitempty"`
 	Start []byte         `cbor:"3,keyasint,omitempty"`
-	// NeedsNextPass means that a transfer has brought keys since the start of the pass.
+	// NeedsNextPass means that the configuration or the tablet's share of keys has changed since the start of the pass.
 	NeedsNextPass bool `cbor:"200,keyasint,omitempty"`
 }
 
@@ -87,10 +89,12 @@ type lifecyclePass struct {
 	cursorVersion uint64
 	// uncommittedPageCount is the number of pages by which cursor is ahead of the stored one.
 	uncommittedPageCount int
+	// finishedPassCount is the number of times that the scan has reached the end of the bucket.
+	finishedPassCount int
 }
 
 func (pass *lifecyclePass) finishPass(ctx context.Context) error {
-	for {
+	for pass.finishedPassCount < maxConsecutivePasses {
 		startedAt := time.Now() //nolint:forbidigo // It measures a duration.
 		var err error
 		if pass.uncommittedPageCount == 0 {
@@ -101,7 +105,7 @@ func (pass *lifecyclePass) finishPass(ctx context.Context) error {
 		switch {
 		case err != nil:
 		case pass.marker.FrozenName != "" || !pass.marker.HasLifecycle || pass.cursor.Phase == finishedPhase:
-			// The change that has frozen a marker resets its cursor.
+			// The change that has frozen a marker requests another pass.
 			return nil
 		case pass.cursor.Phase == objectPhase:
 			err = expirePage(ctx, pass, objectTable, pass.isVersionDue, pass.expireVersions)
@@ -120,6 +124,7 @@ func (pass *lifecyclePass) finishPass(ctx context.Context) error {
 			return err
 		}
 	}
+	return nil
 }
 
 func (pass *lifecyclePass) loadState(reader tablet.Reader) (err error) {
@@ -146,6 +151,18 @@ func (pass *lifecyclePass) isStateCurrent(reader tablet.Reader) (bool, error) {
 	}
 	version, err := cursorTable.GetVersion(reader, pass.bucket[:])
 	return current == pass.marker && version == pass.cursorVersion, err
+}
+
+// storeOutdatedCursor keeps the progress of the uncommitted pages, which were scanned under an earlier marker. The next
+// pass covers them again.
+func (pass *lifecyclePass) storeOutdatedCursor(transaction *tablet.Transaction) error {
+	_, hasRules, err := cursorTable.Get(transaction, pass.bucket[:])
+	if hasRules {
+		cursor := pass.cursor
+		cursor.NeedsNextPass = true
+		cursorTable.Put(transaction, pass.bucket[:], cursor)
+	}
+	return err
 }
 
 // expirePage expires the due records of the next page, and advances the cursor in the same transaction.
@@ -194,7 +211,11 @@ func expirePage[Record any](
 		pass.uncommittedPageCount++
 		return nil
 	}
+	hasProgress := pass.uncommittedPageCount > 0
 	pass.uncommittedPageCount = 0
+	if next.Phase == finishedPhase {
+		pass.finishedPassCount++
+	}
 	lockKeys := make([]string, len(candidates))
 	for index, row := range candidates {
 		lockKeys[index] = ObjectAddress{pass.bucket, parseObjectKey(row.Key)}.getLockKey()
@@ -205,8 +226,10 @@ func expirePage[Record any](
 		tablet.RequestID{},
 		lockKeys,
 		func(transaction *tablet.Transaction) (Empty, error) {
-			if isCurrent, err := pass.isStateCurrent(transaction); err != nil || !isCurrent {
+			if isCurrent, err := pass.isStateCurrent(transaction); err != nil || !isCurrent && !hasProgress {
 				return Empty{}, err
+			} else if !isCurrent {
+				return Empty{}, pass.storeOutdatedCursor(transaction)
 			}
 			if len(candidates) > 0 {
 				// The time of loadState is unconfirmed. GetTime makes Update repeat this run until the clock is confirmed.

@@ -227,3 +227,37 @@ func TestLifecyclePassWithoutDueRecordsCommitsOnce(t *testing.T) {
 	require.Equal(t, 1, f.countCommits(runPass))
 	require.Zero(t, f.countCommits(runPass))
 }
+
+// F1009. The first page has no due record, so the pass has not committed its progress when the rules change.
+func TestLifecycleReachesTheLastKeyDespiteChanges(t *testing.T) {
+	f := newFixture(t)
+	rule := expireAfterOneDay
+	rule.Prefix = new("last")
+	changeRules := func() { f.configureBucket(bucketmeta.Configuration{Lifecycle: lifecycle.Rules{rule}}) }
+	changeRules()
+	for index := range table.PageSize {
+		f.requireVersion(fmt.Sprint("key", index), Object{ModifiedAt: time.Now()})
+	}
+	f.requireVersion("last", Object{ModifiedAt: time.Now()})
+	pass := &lifecyclePass{leader: f.leader, bucket: f.bucket, getTime: newFutureClock(3)}
+	loadState := func() {
+		_, err := tablet.View(t.Context(), f.leader, func(reader tablet.Reader) (Empty, error) {
+			return Empty{}, pass.loadState(reader)
+		})
+		require.NoError(t, err)
+	}
+	scanPage := func() {
+		require.NoError(t, expirePage(t.Context(), pass, objectTable, pass.isVersionDue, pass.expireVersions))
+	}
+	loadState()
+	scanPage()
+	changeRules()
+	scanPage()
+	rule.Prefix = nil
+	changeRules()
+	loadState()
+	scanPage()
+	versions := f.listAllVersions()
+	require.Len(t, versions, table.PageSize)
+	require.Empty(t, f.applyLifecycle(3), "another pass applies the new rule to the first keys")
+}

@@ -42,10 +42,13 @@ func restoreBatch(transaction *tablet.Transaction, id tablet.ID, batch RestoreBa
 			return err
 		}
 		restored := marker{DeletionEpoch: bucket.DeletionEpoch, Excluded: stored.Excluded}
-		restored.installConfiguration(
+		err = restored.installConfiguration(
 			transaction,
 			MarkerRequest{Bucket: bucket.ID, Configuration: bucket.Configuration, ConfigurationEpoch: bucket.ConfigurationEpoch},
 		)
+		if err != nil {
+			return err
+		}
 		markerTable.Put(transaction, bucket.ID[:], restored)
 	}
 	if batch.RecoveredVolume != nil {

@@ -68,12 +68,14 @@ func prepareMarker(transaction *tablet.Transaction, request destinationRequest) 
 		}
 		next.Excluded = keyspace.AllKeys
 	}
-	err = next.limitToSlots(transaction, request.Bucket, request.InitialSlots)
+	if err := next.limitToSlots(transaction, request.Bucket, request.InitialSlots); err != nil {
+		return err
+	}
 	switch rules := request.Configuration.Lifecycle; {
 	case !exists || request.ConfigurationEpoch > stored.ConfigurationEpoch:
-		next.installConfiguration(transaction, request.MarkerRequest)
+		err = next.installConfiguration(transaction, request.MarkerRequest)
 	case request.ConfigurationEpoch == stored.ConfigurationEpoch && len(rules) > 0 && !stored.HasLifecycle:
-		next.installRules(transaction, request.Bucket, rules)
+		err = next.installRules(transaction, request.Bucket, rules)
 	}
 	if request.DeletionEpoch >= stored.DeletionEpoch {
 		next.DeletionEpoch, next.IsClosed = request.DeletionEpoch, false

@@ -1,9 +1,11 @@
 package bucketapi
 
 import (
-	"crypto/rand"
+	"crypto/sha256"
 	"encoding/xml"
+	"fmt"
 
+	"restripe/internal/base/codec"
 	"restripe/internal/gateway/s3/apierror"
 	"restripe/internal/gateway/s3/exchange"
 	"restripe/internal/gateway/s3/xmldoc"
@@ -23,9 +25,11 @@ func parseLifecycle(document []byte) (lifecycle.Rules, error) {
 	if err := xmldoc.DecodeStrictly(document, &request); err != nil {
 		return nil, err
 	}
+	// The IDs follow from the rules, so the same rules again are no change.
+	digest := sha256.Sum256(codec.Encode(request.Rules))
 	for index := range request.Rules {
 		if request.Rules[index].ID == "" {
-			request.Rules[index].ID = rand.Text()
+			request.Rules[index].ID = fmt.Sprintf("%x-%d", digest[:12], index+1)
 		}
 	}
 	return request.Rules, request.Rules.Validate()

@@ -106,3 +106,15 @@ func TestRefusedRulesAllocateLittle(t *testing.T) {
 		assert.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(12<<20), name)
 	}
 }
+
+// F1009.
+func TestGeneratedRuleIDsAreRepeatable(t *testing.T) {
+	const rule = "<Rule><Status>Enabled</Status><Filter/><Expiration><Days>1</Days></Expiration></Rule>"
+	document := []byte("<LifecycleConfiguration>" + rule + rule + "</LifecycleConfiguration>")
+	first, err := parseLifecycle(document)
+	require.NoError(t, err)
+	require.NotEqual(t, first[0].ID, first[1].ID)
+	second, err := parseLifecycle(document)
+	require.NoError(t, err)
+	require.Equal(t, first, second)
+}
