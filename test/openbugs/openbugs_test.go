@@ -23,7 +23,8 @@ const (
 )
 
 var shouldRunScripts = flag.Bool("open-bugs", false,
-	"run the scripts, as root, with python3, boto3, nft, ip and strace; F762 needs the third release in OLD_RESTRIPE_BINARY")
+	"run the scripts, as root, with python3, boto3, nft, ip, strace and faketime; "+
+		"F762 needs the binary of the third release in OLD_RESTRIPE_BINARY")
 
 func TestOpenBugs(t *testing.T) {
 	if !*shouldRunScripts {
