@@ -56,7 +56,7 @@ type BatchRequest struct {
 	IsTail bool
 	// InitialSlots is the argument of marker.limitToSlots.
 	InitialSlots keyspace.SlotSet
-	// MaySkipKey permits a batch without keys, which begins at an oversized one. It needs level 5.
+	// MaySkipKey permits a batch without keys, which begins at an oversized one.
 	MaySkipKey bool `cbor:",omitempty"`
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/base/knownbug"
 	"restripe/internal/base/topology"
 	"restripe/internal/rpc"
 	"restripe/internal/rpc/rpctest"
@@ -132,6 +133,10 @@ func TestFullVoterCatchesUpAfterTheTabletHasShrunk(t *testing.T) {
 			c.storeValues(testTablet, 0, peakMiB, false)
 			c.storeValues(testTablet, remainingMiB, peakMiB, true)
 			c.requireCall(incrementMethod, "key", 1)
+			if remainingMiB > 0 {
+				requireOutdatedReplica(t, full, others[0])
+				full.capacityBytes.Store(1 << 30)
+			}
 			waitForCatchUp(t, full, others[0], testTablet)
 			require.Empty(t, full.host.Failed())
 
@@ -139,6 +144,18 @@ func TestFullVoterCatchesUpAfterTheTabletHasShrunk(t *testing.T) {
 			c.requireCall(incrementMethod, "key", 2)
 		})
 	}
+}
+
+// requireOutdatedReplica returns once two snapshots have not fit on node, which must have kept its replica for its vote.
+func requireOutdatedReplica(t *testing.T, node, other *testNode) {
+	d, expectedIndex := node.host.getDriver(testTablet), other.host.getDriver(testTablet).status.Load().Applied
+	retryTimes := map[*time.Time]bool{nil: true}
+	require.Eventually(t, func() bool {
+		retryTimes[d.snapshotRetryAt.Load()] = true
+		return len(retryTimes) > 2 || d.status.Load().Applied >= expectedIndex
+	}, 3*waitTimeout, 10*time.Millisecond)
+	require.Never(t, d.isStopped, time.Second, 10*time.Millisecond)
+	knownbug.ExpectFailure(t, "K18", knownbug.CheckMinimum("applied index", d.status.Load().Applied, expectedIndex))
 }
 
 func TestSnapshotsReplaceOneReplicaAtATime(t *testing.T) {

@@ -172,9 +172,7 @@ func (host *Host) receiveSnapshot(
 	err = errors.Join(err, host.writeStore(func(store kv.Store) { store.DeleteRange(prefix, prefix.GetEnd()) }))
 	if pebblefs.IsOutOfSpace(err) {
 		err = errkind.NoSpace.Errorf("the snapshot of tablet %d does not fit on the disk: %w", d.id, err)
-		if isDiscarded := d.handleOversizedSnapshot(request, time.Since(startedAt)); isDiscarded {
-			obsoletePrefix = getTabletPrefix(d.id)
-		}
+		d.handleOversizedSnapshot(time.Since(startedAt))
 	}
 	finishSnapshot(obsoletePrefix)
 	return err

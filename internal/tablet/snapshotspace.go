@@ -20,8 +20,6 @@ const (
 	// A snapshot that does not fit is repeated after idleFactor times its duration, within these bounds.
 	minSnapshotRetryDelay = time.Second
 	maxSnapshotRetryDelay = 5 * time.Minute
-	// minDiscardedBytes is the size from which the deletion of a replica can make room for its snapshot.
-	minDiscardedBytes = 1 << 20
 )
 
 // admitSnapshot waits for the turn of an incoming snapshot. A disk without ample space takes one at a time, and frees
@@ -60,30 +58,12 @@ func (d *driver) admitSnapshot(ctx context.Context) (finish func(obsoletePrefix 
 }
 
 // handleOversizedSnapshot follows an attempt that has run out of space after duration. The first such failure may be due
-// to garbage or to other snapshots. After the second, the replica's outdated data is deleted. If it has none, the disk
-// counts as full, so that the tablets look for another server.
-func (d *driver) handleOversizedSnapshot(request snapshotRequest, duration time.Duration) (isDiscarded bool) {
+// to garbage or to other snapshots. After the second, the disk counts as full, so that the tablets look for another
+// server. The outdated replica stays, because an election may need its vote.
+func (d *driver) handleOversizedSnapshot(duration time.Duration) {
 	if d.snapshotRetryAt.CompareAndSwap(nil, new(time.Now().Add(minSnapshotRetryDelay))) {
-		return false
+		return
 	}
 	d.snapshotRetryAt.Store(new(time.Now().Add(min(max(idleFactor*duration, minSnapshotRetryDelay), maxSnapshotRetryDelay))))
-	results := make(chan bool, 1)
-	_ = d.submitAction(d.ctx, func() {
-		var isDiscarded bool
-		var err error
-		view := kv.View{Source: d.store, Prefix: d.replica.GetDataPrefix()}
-		if uint64(view.GetByteCount())+d.status.Load().LogBytes >= minDiscardedBytes {
-			isDiscarded, err = d.replica.DiscardForSnapshot(request.From.ID, request.Header)
-			d.store.recordError(err)
-		} else {
-			d.host.space.hasOversizedSnapshot.Store(true)
-		}
-		d.afterCommit = append(d.afterCommit, func() { results <- isDiscarded })
-	})
-	select {
-	case isDiscarded = <-results:
-		return isDiscarded
-	case <-d.ctx.Done():
-		return true
-	}
+	d.host.space.hasOversizedSnapshot.Store(true)
 }

@@ -63,7 +63,7 @@ type spaceMonitor struct {
 	isLow, isFull, isAmple atomic.Bool
 	// isExhausted is diskBudget.IsExhausted at the latest sample, and so ignores a burst of entries.
 	isExhausted atomic.Bool
-	// hasOversizedSnapshot means that a snapshot has not fit since the latest sample, although it replaced no data.
+	// hasOversizedSnapshot means that a snapshot has not fit since the latest sample.
 	hasOversizedSnapshot atomic.Bool
 	// liveBytes is the size of the replicas at the start or at the last maintenance pass.
 	liveBytes atomic.Uint64

@@ -14,4 +14,6 @@
   | Let the root ask the source before each batch | One more call per batch, and it would not end a batch that is already open |
 
 - **Tests.** `TestRanges/OversizedKey` and `TestRanges/OversizedKeyInAConversion`.
-- **Cost.** Each such key can add two ranges to its directory, and its tablet cannot give away its size or load. The rule needs level 5, so a batch that is stuck at level 4 ends at `upgrade finalize`.
+- **Cost.** Each such key can add two ranges to its directory, and its tablet cannot give away its size or load. In a conversion of hashed keys the rule needs level 5.
+- **Level 4.** The first version needed level 5 throughout. A model-run test, `oversized_key_blocks_backups_until_finalize.py`, showed that no backup was then possible before the irreversible finalization.
+  By reading, the former binary handles an empty batch in each of its three roles without effect, and as a source it ignores the new field. No test runs both binaries with such a batch.

@@ -1,6 +1,6 @@
 # K18: a metadata server whose disk has filled stays stalled
 
-Fixed; see [the end](#the-fix). A model-run test of full disks found it. The tablets go on without up to two full voters. The deletions that would free such a voter's space follow, in its log, the entries that do not fit,
+Partly fixed; see [the end](#the-fix), and [F1090](f1090-deleted-replicas-block-elections.md) for the part that was undone. A model-run test of full disks found it. The tablets go on without up to two full voters. The deletions that would free such a voter's space follow, in its log, the entries that do not fit,
 and Pebble needs space to write a deletion too. `status` reports the server, and it recovers once it has space or an empty `metadata/`.
 
 Such a server also stayed a voter, so its tablets lacked a replica even beside servers with space. The root now moves the replicas of object tablets from a full server to

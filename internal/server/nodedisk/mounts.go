@@ -19,7 +19,7 @@ func ReadMounts(settings config.Server) (cluster.Mounts, error) {
 	if !disk.hasStorageRole() {
 		return cluster.Mounts{}, nil
 	}
-	mounts := cluster.Mounts{Directory: settings.Directory}
+	mounts := cluster.Mounts{Directory: filepath.Clean(settings.Directory)}
 	for _, path := range []string{settings.Directory, disk.getPath(config.ShardSubdirectory), disk.getJournalPath()} {
 		mountPoint, err := findMountPoint(path)
 		if err != nil {

@@ -66,25 +66,6 @@ func (r *Replica) isCurrentSnapshot(from topology.NodeID, header SnapshotHeader)
 	return from == r.leaderID && r.ownFenceTerm != 0 && r.ownFenceTerm <= header.LeaderTerm && header.LeaderTerm <= r.term
 }
 
-// DiscardForSnapshot deletes a replica beside which a snapshot does not fit, unless it may hold the only copy of an
-// entry. The leader's next message creates an empty one, as on a new disk. The snapshot ends with a committed entry
-// that this replica has never acknowledged, so a quorum of other members holds that entry and all before it.
-func (r *Replica) DiscardForSnapshot(from topology.NodeID, header SnapshotHeader) (isDiscarded bool, err error) {
-	if err := r.processReady(); err != nil {
-		return false, err
-	}
-	last := r.storage.getLastID()
-	if r.isCurrentSnapshot(from, header) && last.Index < header.Last.Index && last.isBefore(header.Last) &&
-		!r.storage.hasDiverged && !r.conflictsWithSnapshot(header) {
-		r.options.Logger.Warn(
-			"deleting an outdated replica, because the leader's snapshot does not fit beside it",
-			"last_index", last.Index, "snapshot_index", header.Last.Index,
-		)
-		r.isRemoved = true
-	}
-	return r.isRemoved, nil
-}
-
 // InstallSnapshot offers the data that the driver has written under a new, non-zero generation.
 // The replica either switches to that generation or deletes it.
 func (r *Replica) InstallSnapshot(from topology.Peer, header SnapshotHeader, generation uint64) error {

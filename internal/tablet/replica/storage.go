@@ -138,7 +138,9 @@ func loadStorage(store kv.Store, prefix kv.Prefix) (*storage, error) {
 		return nil, errkind.Corrupt.Errorf("log entry %d is missing; the commit index is %d", last+1, s.Commit)
 	}
 	if key := s.encodeLogKey(s.Truncated.Index); store.Get(key) != nil {
+		// That entry may be the only stored evidence of Truncated, so one batch must hold both writes.
 		store.Delete(key)
+		s.saveRecord()
 	}
 	s.hasDiverged = store.Get(prefix.AppendTag(divergedTag)) != nil
 	return s, s.loadHistory()

@@ -1,0 +1,9 @@
+# F1090: replicas that had deleted themselves for a snapshot blocked elections for good
+
+- **Found by** a model-run test of [the fix of K18](k18-full-server-stays-stalled.md), `discarded_replicas_block_election_for_good.py`. That fix caused it, in 87e6d49c.
+- **How it showed.** Three of 12 voters with small disks deleted their outdated replicas. Three others then lost their disks. The tablet never had a leader again, although six voters had every entry, and `declare-lost` did not help.
+- **Cause.** The argument showed that no entry is lost, and overlooked the votes. An outdated replica votes, and only a leader can create a missing one. Each follower decided alone.
+- **Fix.** The deletion is undone. A snapshot that twice does not fit makes the disk count as full, so the tablets move the replica if they can.
+- **Not built.** Deleting only the data, and keeping the term, the vote and the last entry's ID, would need a replica that votes and never campaigns or applies.
+- **Test.** `TestFullVoterCatchesUpAfterTheTabletHasShrunk` requires that the replica stays, and catches up once it has space.
+- **Cost.** K18 stays open for a disk without room for the snapshot beside the outdated replica, if no other server can take it. That case is an expected failure in the same test.
