@@ -39,7 +39,7 @@ func PlanWave(current *cluster.Map, request cluster.WaveRequest, now time.Time) 
 	if len(cohorts) == 0 {
 		cohorts = slices.Collect(maps.Keys(current.CountCohortNodes()))
 	}
-	next.Policies = clonePolicies(&current.Config)
+	next.Policies, next.InheritedVerifications = clonePolicies(&current.Config), maps.Clone(current.InheritedVerifications)
 	for _, cohort := range cohorts {
 		policy := current.GetPolicy(cohort)
 		if next.Wave.Targets[cohort] != request.Profile {
@@ -47,12 +47,10 @@ func PlanWave(current *cluster.Map, request cluster.WaveRequest, now time.Time) 
 			previous := cluster.CombineProfiles(next.Wave.Previous[cohort], policy.Profile)
 			next.Wave.Targets[cohort], next.Wave.Previous[cohort] = request.Profile, previous
 			next.Wave.OriginIDs[cohort] = next.Wave.ID
-			// Only a wave that has finished has left no volume whose old parity awaits its verification.
-			if !policy.IsFrozen && !current.Wave.HasActiveCohort(cohort) {
-				policy.VerificationWaveID = 0
-			}
 			policy.Profile, policy.IsFrozen = request.Profile, false
 		}
+		policy.VerificationWaveID = current.GetPendingVerification(cohort)
+		delete(next.InheritedVerifications, cohort)
 		if request.Verify {
 			policy.VerificationWaveID = next.Wave.ID
 		}

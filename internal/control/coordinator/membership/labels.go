@@ -23,6 +23,7 @@ func confirmLabels(editor mapstore.Editor, request map[topology.NodeID]cluster.N
 			return errkind.Conflict.Errorf("node %s no longer awaits the confirmation of %s", node.Name, labels)
 		}
 		next.UnfreezeStricterPolicy(labels.Cohort, node)
+		next.InheritVerification(labels.Cohort, node)
 		node.Rack, node.Cohort, node.UnconfirmedLabels = labels.Rack, labels.Cohort, nil
 		editor.PutNode(node)
 	}

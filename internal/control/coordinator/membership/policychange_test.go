@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/base/release"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/reconfig"
@@ -296,6 +297,47 @@ func TestUpgradePausesConversionsOnlyIfVolumesMayExceedTheFailureDomain(t *testi
 				})
 				require.False(t, resumed.IsPausedByUpgrade || resumed.IsCohortPaused("c0"))
 			}
+		})
+	}
+}
+
+// F1073.
+func TestVerificationFollowsANodeIntoAnotherCohort(t *testing.T) {
+	labels := cluster.NodeLabels{Rack: "r0", Cohort: "renamed"}
+	volume := &volumemeta.Volume{Shards: []volumemeta.Shard{{Node: 1}}}
+	for name, state := range map[string]cluster.WaveState{"running": cluster.WaveRunning, "cancelled": cluster.WaveCancelled} {
+		t.Run(name, func(t *testing.T) {
+			f := newWideWaveFixture(t, labels)
+			requestWave := func(requestsVerification bool) uint64 {
+				return f.MustEditMap(func(editor mapstore.Editor) error {
+					request := cluster.WaveRequest{Profile: wideHostProfile, Verify: requestsVerification}
+					next, err := reconfig.PlanWave(editor.Map, request, time.Now())
+					next.FormatVersion = release.Level5
+					editor.PutConfig(next)
+					return err
+				}).GetVerificationWaveID(volume)
+			}
+			setWaveState := func(state cluster.WaveState) *cluster.Map {
+				return f.MustEditMap(func(editor mapstore.Editor) error {
+					next := *editor.Map
+					err := reconfig.SetWaveState(&next, state)
+					editor.PutConfig(next.Config)
+					return err
+				})
+			}
+			expectedID := requestWave(true)
+			require.NotZero(t, expectedID)
+			setWaveState(state)
+			confirmed := f.MustEditMap(func(editor mapstore.Editor) error {
+				return confirmLabels(editor, map[topology.NodeID]cluster.NodeLabels{1: labels})
+			})
+			require.Equal(t, expectedID, confirmed.GetVerificationWaveID(volume), "after the confirmation")
+			if state == cluster.WaveRunning {
+				setWaveState(cluster.WaveFinished)
+			}
+			require.Equal(t, expectedID, requestWave(false), "in the first wave of the new cohort")
+			setWaveState(cluster.WaveFinished)
+			require.Zero(t, requestWave(false))
 		})
 	}
 }
