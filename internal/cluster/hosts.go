@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"restripe/internal/base/clock"
+	"restripe/internal/base/release"
 	"restripe/internal/base/topology"
 	"restripe/internal/config"
 	"restripe/internal/placement"
@@ -20,18 +21,27 @@ func (node Node) GetPlacementNode() placement.Node {
 	return placed
 }
 
-// DeriveFormerHost returns the FormerHost of a node that has the record previous, and now reports host. It is empty if
-// the node has moved to a host that the cluster knows as another one.
-func (current *Map) DeriveFormerHost(previous Node, host string) string {
+// DeriveFormerHost returns the FormerHost of a node that has the record previous, and now reports info. It is empty if
+// the node has moved to a host that the cluster knows as another one. A host on the node's own machine is no other one,
+// unless all nodes share that machine, as the containers of a test cluster do.
+func (current *Map) DeriveFormerHost(previous Node, info NodeInfo) string {
+	host := info.GetHost()
 	if host == previous.GetHost() {
 		return previous.FormerHost
 	}
+	isOnOwnMachine := func(node Node) bool {
+		return node.Machine != 0 && (node.Machine == previous.Machine || node.Machine == info.Machine)
+	}
+	hasOtherMachine := len(current.ListNodes(func(node Node) bool {
+		return node.State == NodeUp && node.Machine != 0 && !isOnOwnMachine(node)
+	})) > 0
 	formerHost := previous.GetHost()
 	hasTwoNames := previous.unifiedHost != "" && previous.FormerHost != "" && previous.FormerHost != host
 	for _, node := range current.Nodes {
 		switch {
 		case node.State == NodeReplaced:
-		case node.GetHost() == host && node.GetPlacementNode().Host != previous.GetPlacementNode().Host:
+		case node.GetHost() == host && node.GetPlacementNode().Host != previous.GetPlacementNode().Host &&
+			(!hasOtherMachine || !isOnOwnMachine(node)):
 			return ""
 		case hasTwoNames && node.GetHost() == previous.FormerHost:
 			// The host gets a third name while some of its nodes still have the first.
@@ -41,11 +51,18 @@ func (current *Map) DeriveFormerHost(previous Node, host string) string {
 	return formerHost
 }
 
-// updateUnifiedHosts sets unifiedHost in nodes, which are those of previous after delta.
-func updateUnifiedHosts(previous *Map, nodes map[topology.NodeID]Node, delta Delta) {
+// updateUnifiedHosts sets unifiedHost in the nodes of next, which is previous after delta.
+func updateUnifiedHosts(previous, next *Map, delta Delta) {
+	hasNewLevel := next.FormatVersion != previous.FormatVersion
+	if hasNewLevel {
+		// A delta without nodes leaves the table shared with previous.
+		next.Nodes = maps.Clone(next.Nodes)
+	}
+	nodes := next.Nodes
 	hasChanged := func(node Node) bool {
 		recorded := previous.Nodes[node.ID]
-		return recorded.GetHost() != node.GetHost() || recorded.FormerHost != node.FormerHost ||
+		return recorded.Host != node.Host || recorded.Address != node.Address || recorded.FormerHost != node.FormerHost ||
+			!slices.Equal(recorded.Roles, node.Roles) ||
 			recorded.Machine != node.Machine || (recorded.State == NodeReplaced) != (node.State == NodeReplaced)
 	}
 	setUnifiedHost := func(id topology.NodeID, host string) {
@@ -54,30 +71,39 @@ func updateUnifiedHosts(previous *Map, nodes map[topology.NodeID]Node, delta Del
 			nodes[id] = node
 		}
 	}
-	if !delta.HasAllNodes && !slices.ContainsFunc(delta.Nodes, hasChanged) {
+	if !hasNewLevel && !delta.HasAllNodes && !slices.ContainsFunc(delta.Nodes, hasChanged) {
 		for _, node := range delta.Nodes {
 			setUnifiedHost(node.ID, previous.Nodes[node.ID].unifiedHost)
 		}
 		return
 	}
-	unifiedHosts := unifyHostNames(nodes)
+	unifiedHosts := unifyHostNames(nodes, next.FormatVersion)
 	for id, node := range nodes {
 		setUnifiedHost(id, unifiedHosts[node.GetHost()])
 	}
 }
 
 // unifyHostNames maps all names of each host that has several to the least of them. A node's host and its FormerHost
-// are one host while another node on the same machine still has the former name.
-func unifyHostNames(nodes map[topology.NodeID]Node) map[string]string {
+// are one host while another node on the same machine still has the former name. From level 5 on, so are a declared host
+// and its address, while a storage node on that machine and address declares none. Other roles do not count, because a
+// test cluster declares several hosts on one address for its storage nodes only.
+func unifyHostNames(nodes map[topology.NodeID]Node, level release.Level) map[string]string {
 	type machineHost struct {
 		machine clock.MachineID
 		host    string
 	}
-	newHosts := map[machineHost][]string{}
+	newHosts, declaredHosts := map[machineHost][]string{}, map[machineHost][]string{}
 	for _, node := range nodes {
-		if node.FormerHost != "" && node.Machine != 0 && node.State != NodeReplaced {
+		if node.Machine == 0 || node.State == NodeReplaced {
+			continue
+		}
+		if node.FormerHost != "" {
 			key := machineHost{node.Machine, node.FormerHost}
 			newHosts[key] = append(newHosts[key], node.GetHost())
+		}
+		if address := node.getAddressHost(); level >= release.Level5 && node.GetHost() != address {
+			key := machineHost{node.Machine, address}
+			declaredHosts[key] = append(declaredHosts[key], node.Host)
 		}
 	}
 	unified := map[string]string{}
@@ -85,7 +111,12 @@ func unifyHostNames(nodes map[topology.NodeID]Node) map[string]string {
 		if node.State == NodeReplaced {
 			continue
 		}
-		for _, newHost := range newHosts[machineHost{node.Machine, node.GetHost()}] {
+		key := machineHost{node.Machine, node.GetHost()}
+		otherNames := newHosts[key]
+		if node.Host == "" && node.HasRole(config.RoleStorage) {
+			otherNames = slices.Concat(otherNames, declaredHosts[key])
+		}
+		for _, newHost := range otherNames {
 			first, second := cmp.Or(unified[newHost], newHost), cmp.Or(unified[node.GetHost()], node.GetHost())
 			unified[first], unified[second] = min(first, second), min(first, second)
 			for name, least := range unified {

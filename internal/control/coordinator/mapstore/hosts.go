@@ -21,7 +21,7 @@ func recordFormerHosts(editor Editor) {
 		if !exists || node.State == cluster.NodeReplaced {
 			continue
 		}
-		if formerHost := editor.DeriveFormerHost(previous, node.GetHost()); formerHost != node.FormerHost {
+		if formerHost := editor.DeriveFormerHost(previous, node.NodeInfo); formerHost != node.FormerHost {
 			node.FormerHost = formerHost
 			editor.PutNode(node)
 		}

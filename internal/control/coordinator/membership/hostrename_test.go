@@ -123,3 +123,55 @@ func TestFormerHostIsNotStoredBeforeLevel5(t *testing.T) {
 	f := newMachineFixture(t, release.Level5-1, wideHostProfile, 5, 4)
 	require.Empty(t, f.restartNode(1, 1, setHostIndex(10)).Nodes[1].FormerHost)
 }
+
+// addDisk registers a new node beside node 1, after change has been applied to its description.
+func (f hostFixture) addDisk(change func(*cluster.NodeInfo)) *cluster.Map {
+	info := f.initialMap.Nodes[1].NodeInfo
+	info.ID, info.Name, info.Address = 91, "n91", getHostAddress(0, 91)
+	change(&info)
+	return f.registerNode(info)
+}
+
+// F1074.
+func TestNewDiskThatIsFirstWithANameCountsWithItsMachine(t *testing.T) {
+	declareHost := func(info *cluster.NodeInfo) { info.Host = "alpha" }
+	t.Run("declared host", func(t *testing.T) {
+		f := newMachineFixture(t, release.Level5, wideHostProfile, 5, 4)
+		require.Equal(t, 5, countPlacementHosts(f.addDisk(declareHost)))
+		for id := topology.NodeID(1); id <= 4; id++ {
+			require.Equal(t, 5, countPlacementHosts(f.restartNode(id, id, declareHost)), "node %s", id)
+		}
+	})
+	t.Run("the only file without a host", func(t *testing.T) {
+		f := newMachineFixture(t, release.Level5, wideHostProfile, 5, 4)
+		for id := topology.NodeID(1); id <= 4; id++ {
+			f.restartNode(id, id, declareHost)
+		}
+		require.Equal(t, 5, countPlacementHosts(f.addDisk(func(*cluster.NodeInfo) {})))
+	})
+	t.Run("new address", func(t *testing.T) {
+		f := newMachineFixture(t, release.Level5, wideHostProfile, 5, 4)
+		f.addDisk(setHostIndex(10))
+		require.Equal(t, 5, countPlacementHosts(f.restartNode(1, 1, setHostIndex(10))))
+	})
+	t.Run("before level 5", func(t *testing.T) {
+		f := newMachineFixture(t, release.Level5-1, wideHostProfile, 5, 4)
+		before := f.addDisk(declareHost)
+		next := before.Config
+		next.FormatVersion = release.Level5
+		require.Equal(t, 5, countPlacementHosts(before.ApplyDelta(cluster.Delta{Config: &next})))
+		require.Equal(t, 6, countPlacementHosts(before))
+	})
+}
+
+func TestNodeMovesBetweenTheHostsOfAClusterOnOneMachine(t *testing.T) {
+	f := newMachineFixture(t, release.Level5, wideHostProfile, 5, 4)
+	f.initialMap = f.MustEditMap(func(editor mapstore.Editor) error {
+		for _, node := range editor.Nodes {
+			node.Machine = 1
+			editor.PutNode(node)
+		}
+		return nil
+	})
+	require.Equal(t, 5, countPlacementHosts(f.restartNode(1, 1, setHostIndex(1))))
+}
