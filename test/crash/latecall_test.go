@@ -133,6 +133,29 @@ func TestPausedPurgeDeletesNothingAfterAResumption(t *testing.T) {
 	require.Len(t, c.listVersions("bucket"), 1)
 }
 
+// F1075: a purge is paused before a deletion, or before it revokes the keys.
+func TestPausedPurgeDoesNotContinueInALaterSuspension(t *testing.T) {
+	c := startCluster(t, newClusterOptions(erasure.Nested, wideProfile))
+	c.putContent("key", nil)
+	c.setSuspension(true)
+	purgeAcrossResumption := func(functionName string) {
+		var isResumed atomic.Bool
+		_, err := c.purgeCustomer(hookContext{c.ctx, func() {
+			if bytes.Contains(debug.Stack(), []byte(functionName)) && !isResumed.Swap(true) {
+				c.setSuspension(false)
+				c.setSuspension(true)
+			}
+		}})
+		require.ErrorContains(t, err, "resumed and suspended again", functionName)
+	}
+	purgeAcrossResumption(".deleteBatch(")
+	require.Len(t, c.listVersions("bucket"), 1)
+	purgeAcrossResumption(".resetCustomer(")
+	customer, err := c.admin.GetCustomer(c.ctx, access.FirstCustomer)
+	require.NoError(t, err)
+	require.True(t, customer.IsSuspended)
+}
+
 // F750.
 func TestPurgeKeepsTheCurrentVersionAboveALockedOne(t *testing.T) {
 	const bucket = "locked"

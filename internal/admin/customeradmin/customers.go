@@ -2,9 +2,11 @@ package customeradmin
 
 import (
 	"context"
+	"math/rand/v2"
 	"time"
 
 	"restripe/internal/admin/adminconn"
+	"restripe/internal/base/release"
 	"restripe/internal/cluster/access"
 	"restripe/internal/cluster/usage"
 )
@@ -43,6 +45,15 @@ func (client *Client) GetCustomer(ctx context.Context, name string) (CustomerRep
 
 // ChangeCustomer changes the limits or the suspension of a customer.
 func (client *Client) ChangeCustomer(ctx context.Context, change access.CustomerChange) (CustomerReport, error) {
+	if change.IsSuspended != nil && *change.IsSuspended {
+		clusterMap, err := client.Cluster.SyncMap(ctx)
+		if err != nil {
+			return CustomerReport{}, err
+		}
+		if clusterMap.FormatVersion >= release.Level5 {
+			change.SuspensionID = rand.Uint64()
+		}
+	}
 	customer, err := adminconn.CallRoot(ctx, client.Conn, access.ChangeCustomer, change)
 	if err == nil && change.IsSuspended != nil {
 		err = client.WaitForRestrictions(ctx)

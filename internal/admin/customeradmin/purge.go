@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"restripe/internal/admin/adminconn"
+	"restripe/internal/base/errkind"
 	"restripe/internal/base/release"
 	"restripe/internal/cluster/access"
 	"restripe/internal/cluster/audit"
@@ -52,6 +53,8 @@ type purge struct {
 	client     *Client
 	store      *object.Store
 	onProgress func(PurgeReport)
+	// suspensionID is that of the suspension in which the purge began.
+	suspensionID uint64
 
 	mutex  sync.Mutex
 	report PurgeReport
@@ -65,13 +68,18 @@ func (client *Client) PurgeCustomer(
 	run := &purge{client: client, store: object.NewStore(client.Cluster, 0), onProgress: onProgress}
 	run.report = PurgeReport{Customer: name, LockedBuckets: []LockedBucket{}}
 	ctx = access.WithCustomer(ctx, name)
-	if err := run.requireSuspension(ctx); err != nil {
+	customer, err := adminconn.CallRoot(ctx, client.Conn, access.GetCustomerRecord, name)
+	if err != nil {
 		return run.report, err
 	}
+	if err := customer.RequireSuspension(); err != nil {
+		return run.report, err
+	}
+	run.suspensionID = customer.SuspensionID
 	if _, err := adminconn.CallRoot(ctx, client.Conn, audit.RecordPurge, name); err != nil {
 		return run.report, err
 	}
-	err := run.purgeBuckets(ctx)
+	err = run.purgeBuckets(ctx)
 	slices.SortFunc(run.report.LockedBuckets, func(left, right LockedBucket) int {
 		return cmp.Compare(left.Name, right.Name)
 	})
@@ -89,17 +97,26 @@ func (run *purge) purgeBuckets(ctx context.Context) error {
 			return err
 		}
 		if len(buckets) == 0 {
-			_, err := adminconn.CallRoot(ctx, run.client.Conn, access.ResetCustomer, access.GetCustomer(ctx))
-			if err != nil {
-				return err
-			}
-			return run.client.WaitForRestrictions(ctx)
+			return run.resetCustomer(ctx)
 		}
 		if err := run.purgeWhileSuspended(ctx, buckets); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// resetCustomer leaves the refusal of a customer that is not suspended to the root, because an earlier attempt may have
+// ended the suspension. The root also refuses an attempt if the customer has changed since the call began.
+func (run *purge) resetCustomer(ctx context.Context) error {
+	checkedCtx := routing.WithAttemptCheck(ctx, func() error {
+		_, err := run.fetchCustomer(ctx)
+		return err
+	})
+	if _, err := adminconn.CallRoot(checkedCtx, run.client.Conn, access.ResetCustomer, access.GetCustomer(ctx)); err != nil {
+		return err
+	}
+	return run.client.WaitForRestrictions(ctx)
 }
 
 // purgeWhileSuspended confirms the suspension before each attempt of each call, after its deadline has been assigned.
@@ -124,8 +141,17 @@ func (run *purge) purgeWhileSuspended(ctx context.Context, buckets []object.Buck
 	return nil
 }
 
-func (run *purge) requireSuspension(ctx context.Context) error {
+// fetchCustomer fails if the customer is in a later suspension than that of the purge.
+func (run *purge) fetchCustomer(ctx context.Context) (access.Customer, error) {
 	customer, err := adminconn.CallRoot(ctx, run.client.Conn, access.GetCustomerRecord, access.GetCustomer(ctx))
+	if err == nil && customer.IsSuspended && customer.SuspensionID != run.suspensionID {
+		err = errkind.Conflict.Errorf("customer %q has been resumed and suspended again since the purge began", customer.Name)
+	}
+	return customer, err
+}
+
+func (run *purge) requireSuspension(ctx context.Context) error {
+	customer, err := run.fetchCustomer(ctx)
 	return cmp.Or(err, customer.RequireSuspension())
 }
 

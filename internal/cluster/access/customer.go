@@ -38,6 +38,8 @@ type Customer struct {
 	RemainingBytes    int64 `cbor:"4,keyasint,omitempty"`
 	RequestsPerSecond int64 `cbor:"5,keyasint,omitempty"`
 	BytesPerSecond    int64 `cbor:"6,keyasint,omitempty"`
+	// SuspensionID differs for each suspension that began at release.Level5. It is 0 otherwise.
+	SuspensionID uint64 `cbor:"7,keyasint,omitempty"`
 }
 
 // IsDefault reports whether the customer has no limit and is not suspended.
@@ -62,6 +64,8 @@ type CustomerChange struct {
 	Name                                          string
 	IsSuspended                                   *bool
 	QuotaBytes, RequestsPerSecond, BytesPerSecond *int64
+	// SuspensionID is stored if this change suspends the customer. It needs release.Level5.
+	SuspensionID uint64 `cbor:",omitempty"`
 }
 
 func getCustomer(reader tablet.Reader, name string) (Customer, error) {
@@ -96,7 +100,12 @@ func changeCustomer(transaction *tablet.Transaction, change CustomerChange) (Cus
 		customer.RemainingBytes = customer.GetRemainingBytes(0)
 	}
 	customer.Name = change.Name
-	customer.IsSuspended = *cmp.Or(change.IsSuspended, &customer.IsSuspended)
+	if change.IsSuspended != nil && *change.IsSuspended != customer.IsSuspended {
+		customer.IsSuspended, customer.SuspensionID = *change.IsSuspended, 0
+		if customer.IsSuspended {
+			customer.SuspensionID = change.SuspensionID
+		}
+	}
 	customer.RequestsPerSecond = *cmp.Or(change.RequestsPerSecond, &customer.RequestsPerSecond)
 	customer.BytesPerSecond = *cmp.Or(change.BytesPerSecond, &customer.BytesPerSecond)
 	if min(customer.QuotaBytes, customer.RequestsPerSecond, customer.BytesPerSecond) < 0 {
