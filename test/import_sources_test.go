@@ -108,6 +108,19 @@ func TestImportKeepsClientWrites(t *testing.T) {
 			run.requireFailure("already has a newer one")
 			require.Len(t, run.fetchTarget()["key"], 1)
 		}},
+		{"source with a clock that is ahead, and a slow read of its locks", minio.Enabled, func(t *testing.T, run mockImport) {
+			run.requireSuccess()
+			run.intercept = func(request *http.Request, response *httptest.ResponseRecorder) {
+				if request.URL.Query().Has("object-lock") {
+					time.Sleep(3 * time.Second)
+				}
+				response.Header().Set("Date", time.Now().Add(time.Minute).UTC().Format(http.TimeFormat))
+			}
+			run.now = run.putClientVersion("key").Add(time.Minute)
+			run.addVersion("key", "written in the same second")
+			run.requireFailure("already has a newer one")
+			require.Len(t, run.fetchTarget()["key"], 1)
+		}},
 		{"no client, and an overwrite in the same second", "", func(_ *testing.T, run mockImport) {
 			for _, parts := range [][]string{{"first"}, {strings.Repeat("a", minPartSize), "second"}, {"third"}} {
 				run.now = run.addVersion("key", parts...).modifiedAt
@@ -236,6 +249,34 @@ func TestImportVerificationFindsDifferences(t *testing.T) {
 			run.requireFailure("the target bucket", "--verify")
 			run.requireSuccess()
 			run.requireFailure("the ETag of the current version", "--verify")
+		}},
+		{"deleted keys that the listing of versions omits", minio.Enabled, func(t *testing.T, run mockImport) {
+			run.order, run.pageSize = seaweedOrder, 3
+			run.requireSuccess()
+			for _, key := range []string{"backup/1", "backup/2", "backup/3"} {
+				run.addVersion(key, "listed")
+			}
+			for _, key := range []string{"backup-old/1", "backup.log"} {
+				run.addVersion(key, "only copy")
+				run.addVersion(key)
+			}
+			run.intercept = func(request *http.Request, response *httptest.ResponseRecorder) {
+				switch query := request.URL.Query(); {
+				case query.Has("delimiter") && query.Get("prefix") == "backup":
+					response.Body = bytes.NewBufferString("<ListVersionsResult><DeleteMarker><Key>backup.log</Key></DeleteMarker>" +
+						"<CommonPrefixes><Prefix>backup-old/</Prefix></CommonPrefixes>" +
+						"<CommonPrefixes><Prefix>backup/</Prefix></CommonPrefixes></ListVersionsResult>")
+				case strings.HasPrefix(query.Get("key-marker"), "backup/"):
+					response.Body = bytes.NewBufferString("<ListVersionsResult></ListVersionsResult>")
+				}
+			}
+			require.EqualValues(t, 2, run.requireFailure("omits this key").FailedKeyCount)
+			require.Equal(t, run.observeHistories(), run.fetchTarget())
+			for _, entry := range run.fetchTarget()["backup-old/1"] {
+				require.NoError(t, run.target.RemoveObject(t.Context(), run.bucket, "backup-old/1",
+					minio.RemoveObjectOptions{VersionID: entry.ID}))
+			}
+			run.requireFailure("the target lacks version", "--verify")
 		}},
 		{"key that the listing of versions omits", minio.Enabled, func(t *testing.T, run mockImport) {
 			run.intercept = func(request *http.Request, response *httptest.ResponseRecorder) {

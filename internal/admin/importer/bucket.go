@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -44,6 +45,8 @@ type bucket struct {
 	core          *minio.Core
 	transport     *http.Transport
 	configuration bucketConfiguration
+	// markerKeys has the keys after which a listing of a source's versions has continued on another page.
+	markerKeys sync.Map
 }
 
 func openBucket(location Location, isTarget bool) (*bucket, error) {

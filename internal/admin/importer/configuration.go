@@ -1,11 +1,11 @@
 package importer
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"net/url"
 	"slices"
@@ -59,12 +59,29 @@ func isAbsent(err error) bool {
 	return isUnsupported(err) || getStatus(err) == http.StatusNotFound && !slices.Contains(otherCodes, getErrorCode(err))
 }
 
-// fetchSetting leaves document unchanged if the bucket lacks the setting. It returns the Date of a successful response.
-func (b *bucket) fetchSetting(ctx context.Context, subresource, rootName string, document any) (date time.Time, err error) {
+// clockReading is the Date of a response. The store has truncated its time to seconds, at some moment between the local
+// times sentAt and receivedAt.
+type clockReading struct{ date, sentAt, receivedAt time.Time }
+
+// getMaxOffsetSeconds returns an upper bound, of at least 0, of how far the clock of reading is ahead of that of other.
+func (reading clockReading) getMaxOffsetSeconds(other clockReading) int64 {
+	offset := reading.date.Add(time.Second).Sub(other.date) + other.receivedAt.Sub(reading.sentAt)
+	return max(0, int64(math.Ceil(offset.Seconds())))
+}
+
+// fetchSetting leaves document unchanged if the bucket lacks the setting. Without the Date of a successful response,
+// reading has the local time.
+func (b *bucket) fetchSetting(
+	ctx context.Context, subresource, rootName string, document any,
+) (reading clockReading, err error) {
 	read := request{method: http.MethodGet, query: url.Values{subresource: {""}}}
 	err = retryTransientErrors(ctx, func() error {
+		sentAt := time.Now()
+		reading = clockReading{sentAt, sentAt, sentAt}
 		err := b.streamRequest(ctx, read, func(received http.Header, body io.Reader) error {
-			date, _ = http.ParseTime(received.Get("Date"))
+			if date, err := http.ParseTime(received.Get("Date")); err == nil {
+				reading = clockReading{date, sentAt, time.Now()}
+			}
 			return decodeDocument(body, rootName, document)
 		})
 		// A store without the setting may ignore the parameter, and list the bucket.
@@ -74,13 +91,13 @@ func (b *bucket) fetchSetting(ctx context.Context, subresource, rootName string,
 		return err
 	})
 	if err != nil {
-		return date, fmt.Errorf("read the %s configuration: %w", subresource, err)
+		return reading, fmt.Errorf("read the %s configuration: %w", subresource, err)
 	}
-	return date, nil
+	return reading, nil
 }
 
-// loadConfiguration sets b.configuration. It returns the store's time, which is zero if that is unknown.
-func (b *bucket) loadConfiguration(ctx context.Context) (time.Time, error) {
+// loadConfiguration sets b.configuration, and reads the store's clock.
+func (b *bucket) loadConfiguration(ctx context.Context) (clockReading, error) {
 	var settings struct {
 		Status, ObjectLockEnabled string
 		Rules                     []struct {
@@ -89,15 +106,15 @@ func (b *bucket) loadConfiguration(ctx context.Context) (time.Time, error) {
 		} `xml:"Rule"`
 	}
 	if _, err := b.fetchSetting(ctx, "encryption", "EncryptionConfiguration", &settings); err != nil {
-		return time.Time{}, err
+		return clockReading{}, err
 	}
-	date, err := b.fetchSetting(ctx, "versioning", "VersioningConfiguration", &settings)
+	reading, err := b.fetchSetting(ctx, "versioning", "VersioningConfiguration", &settings)
 	if err != nil {
-		return date, err
+		return reading, err
 	}
 	if settings.Status != "" {
 		if _, err := b.fetchSetting(ctx, "object-lock", "ObjectLockConfiguration", &settings); err != nil {
-			return date, err
+			return reading, err
 		}
 	}
 	b.configuration = bucketConfiguration{versioning: settings.Status, hasLock: settings.ObjectLockEnabled == "Enabled"}
@@ -108,29 +125,27 @@ func (b *bucket) loadConfiguration(ctx context.Context) (time.Time, error) {
 			b.configuration.retention = rule.Retention
 		}
 	}
-	return date, nil
+	return reading, nil
 }
 
 // prepareBuckets loads both configurations, raises the target's unless the run only verifies, and reports their
 // differences.
 func (run *importer) prepareBuckets(ctx context.Context) error {
-	sourceDate, err := run.source.loadConfiguration(ctx)
+	sourceClock, err := run.source.loadConfiguration(ctx)
 	if err != nil {
 		return fmt.Errorf("read the source bucket %q: %w", run.source.name, err)
 	}
-	loadedAt := time.Now()
-	run.startedAt = cmp.Or(sourceDate, loadedAt)
+	run.startedAt = sourceClock.date
 	if !run.options.VerifiesOnly {
 		if err := run.target.raiseProtection(ctx, run.source.configuration); err != nil {
 			return fmt.Errorf("prepare the target bucket %q: %w", run.target.name, err)
 		}
 	}
-	sourceDate = run.startedAt.Add(time.Since(loadedAt))
-	targetDate, err := run.target.loadConfiguration(ctx)
+	targetClock, err := run.target.loadConfiguration(ctx)
 	if err != nil {
 		return fmt.Errorf("read the target bucket %q: %w", run.target.name, err)
 	}
-	run.clockOffsetSeconds = max(0, sourceDate.Unix()-targetDate.Unix())
+	run.clockOffsetSeconds = sourceClock.getMaxOffsetSeconds(targetClock)
 	run.report.SettingDifferences = listSettingDifferences(run.source.configuration, run.target.configuration,
 		run.options.VerifiesOnly)
 	return nil

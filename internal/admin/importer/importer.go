@@ -78,7 +78,7 @@ type Failure struct {
 type importer struct {
 	options        Options
 	source, target *bucket
-	// clockOffsetSeconds is how far the source's clock is ahead of the target's, or 0.
+	// clockOffsetSeconds is at least how far the source's clock is ahead of the target's, and at least 0.
 	clockOffsetSeconds int64
 	// startedAt is by the source's clock.
 	startedAt time.Time

@@ -2,6 +2,7 @@ package importer
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -38,6 +39,25 @@ func TestPlanOfAKey(t *testing.T) {
 			test.extraCount,
 		}
 		require.Equal(t, expected, planKey(parseHistory(test.source), parseHistory(test.target), 0), test.name)
+	}
+}
+
+// F1076: the source's Date may have been assigned at any moment of its request, and the target's likewise.
+func TestClockOffsetIsNeverUnderestimated(t *testing.T) {
+	const latency = 700 * time.Millisecond
+	readClock := func(sentAt time.Time, offset, delay time.Duration) clockReading {
+		return clockReading{sentAt.Add(delay + offset).Truncate(time.Second), sentAt, sentAt.Add(latency)}
+	}
+	for offset := time.Duration(0); offset < 3*time.Second; offset += 100 * time.Millisecond {
+		for phase := time.Duration(0); phase < time.Second; phase += 50 * time.Millisecond {
+			for _, delay := range []time.Duration{0, latency} {
+				sentAt := time.Unix(1000, 0).Add(phase)
+				source, target := readClock(sentAt, offset, delay), readClock(sentAt.Add(3500*time.Millisecond), 0, latency-delay)
+				bound := time.Duration(source.getMaxOffsetSeconds(target)) * time.Second
+				require.GreaterOrEqual(t, bound, offset)
+				require.Less(t, bound, offset+3*time.Second+2*latency)
+			}
+		}
 	}
 }
 

@@ -32,7 +32,8 @@ type listingPage struct {
 	IsTruncated                          bool
 	EncodingType                         string
 	NextContinuationToken, NextKeyMarker string
-	NextVersionIDMarker                  string `xml:"NextVersionIdMarker"`
+	NextVersionIDMarker                  string   `xml:"NextVersionIdMarker"`
+	CommonPrefixes                       []string `xml:"CommonPrefixes>Prefix"`
 	// Elements also receives the elements that are no entries.
 	Elements []listedEntry `xml:",any"`
 
@@ -43,9 +44,11 @@ type listingPage struct {
 type listingQuery struct {
 	prefix      string
 	hasVersions bool
+	// delimiter is empty for a recursive listing.
+	delimiter string
 }
 
-// decodeEntries sets entriesByKey, and decodes NextKeyMarker.
+// decodeEntries sets entriesByKey, and decodes CommonPrefixes and NextKeyMarker.
 func (page *listingPage) decodeEntries() (err error) {
 	decodeKey := func(key string) (string, error) {
 		if page.EncodingType == "url" {
@@ -64,6 +67,11 @@ func (page *listingPage) decodeEntries() (err error) {
 		entry.VersionID = cmp.Or(entry.VersionID, metadata.NullVersion)
 		page.entriesByKey[entry.Key] = append(page.entriesByKey[entry.Key], entry)
 	}
+	for index, prefix := range page.CommonPrefixes {
+		if page.CommonPrefixes[index], err = decodeKey(prefix); err != nil {
+			return err
+		}
+	}
 	page.NextKeyMarker, err = decodeKey(page.NextKeyMarker)
 	return err
 }
@@ -76,6 +84,9 @@ func (b *bucket) fetchPage(ctx context.Context, query listingQuery, previous lis
 		read.query.Set("versions", "")
 		rootName = "Versions"
 		cursor = map[string]string{"key-marker": previous.NextKeyMarker, "version-id-marker": previous.NextVersionIDMarker}
+	}
+	if query.delimiter != "" {
+		read.query.Set("delimiter", query.delimiter)
 	}
 	for name, value := range cursor {
 		if value != "" {
@@ -90,6 +101,19 @@ func (b *bucket) fetchPage(ctx context.Context, query listingQuery, previous lis
 	}
 	if page.IsTruncated && (page.getCursor() == listingPage{}.getCursor() || page.getCursor() == previous.getCursor()) {
 		return page, errors.New("a truncated page has no new marker or continuation token")
+	}
+	return page, nil
+}
+
+func (b *bucket) fetchPageWithRetries(
+	ctx context.Context, query listingQuery, previous listingPage,
+) (page listingPage, err error) {
+	err = retryTransientErrors(ctx, func() (err error) {
+		page, err = b.fetchPage(ctx, query, previous)
+		return err
+	})
+	if err != nil {
+		return page, fmt.Errorf("list bucket %q at %s: %w", b.name, b.core.EndpointURL().Host, err)
 	}
 	return page, nil
 }
@@ -113,20 +137,19 @@ func (b *bucket) listKeys(ctx context.Context, query listingQuery) iter.Seq2[lis
 		var previous listingPage
 		pending := map[string]listedKey{}
 		for {
-			var page listingPage
-			err := retryTransientErrors(ctx, func() (err error) {
-				page, err = b.fetchPage(ctx, query, previous)
-				return err
-			})
+			page, err := b.fetchPageWithRetries(ctx, query, previous)
 			if err != nil {
-				yield(listedKey{}, fmt.Errorf("list bucket %q at %s: %w", b.name, b.core.EndpointURL().Host, err))
+				yield(listedKey{}, err)
 				return
 			}
 			for key, entries := range page.entriesByKey {
 				earlier := pending[key].entries
 				// MinIO appends text of its own to the marker.
-				isAtBoundary := earlier != nil || page.IsTruncated && strings.HasPrefix(page.NextKeyMarker, key)
-				pending[key] = listedKey{key, append(earlier, entries...), isAtBoundary}
+				isMarker := page.IsTruncated && strings.HasPrefix(page.NextKeyMarker, key)
+				if isMarker && !b.isTarget {
+					b.markerKeys.Store(key, nil)
+				}
+				pending[key] = listedKey{key, append(earlier, entries...), earlier != nil || isMarker}
 			}
 			for _, key := range slices.Sorted(maps.Keys(pending)) {
 				mayContinue := page.IsTruncated && (len(page.entriesByKey) == 0 || page.entriesByKey[key] != nil)
@@ -152,7 +175,7 @@ type historyLister func(ctx context.Context, prefix string) iter.Seq2[history, e
 
 // listAllVersions is a historyLister. The store of a source without versioning may lack ListObjectVersions.
 func (b *bucket) listAllVersions(ctx context.Context, prefix string) iter.Seq2[history, error] {
-	return b.listHistories(ctx, listingQuery{prefix, b.isTarget || b.configuration.versioning != ""})
+	return b.listHistories(ctx, listingQuery{prefix: prefix, hasVersions: b.isTarget || b.configuration.versioning != ""})
 }
 
 // listCurrentVersions is a historyLister. Its versions have no IDs.
@@ -206,7 +229,7 @@ func (b *bucket) fetchHistory(ctx context.Context, key string) (history, error) 
 }
 
 func (b *bucket) fetchKey(ctx context.Context, key string) (listedKey, error) {
-	for listed, err := range b.listKeys(ctx, listingQuery{key, true}) {
+	for listed, err := range b.listKeys(ctx, listingQuery{prefix: key, hasVersions: true}) {
 		if err != nil || listed.key == key {
 			return listed, err
 		}

@@ -24,12 +24,14 @@ var errOmittedKey = errDifferent.Errorf("the source's listing of versions omits 
 	"cover it and its neighbours with a longer --prefix")
 
 // visitAllKeys visits each key of either bucket. The ListObjectVersions of SeaweedFS omits keys at page boundaries, so
-// a key that only the target or the source's ListObjectsV2 has is listed again by itself.
+// a key that only the target or the source's ListObjectsV2 has is listed again by itself. Neither has a deleted key
+// that is yet to be copied, so visitMarkerGaps looks for those.
 func (run *importer) visitAllKeys(ctx context.Context, visit keyVisitor) error {
+	prefix := run.options.Prefix
 	if run.source.configuration.versioning == "" {
-		return run.visitListings(ctx, run.source.listAllVersions, run.target.listAllVersions, visit)
+		return run.visitListings(ctx, prefix, run.source.listAllVersions, run.target.listAllVersions, visit)
 	}
-	err := run.visitListings(ctx, run.source.listAllVersions, run.target.listAllVersions,
+	err := run.visitListings(ctx, prefix, run.source.listAllVersions, run.target.listAllVersions,
 		func(ctx context.Context, pair keyPair) error {
 			if pair.source != nil {
 				return visit(ctx, pair)
@@ -42,7 +44,7 @@ func (run *importer) visitAllKeys(ctx context.Context, visit keyVisitor) error {
 	if err != nil {
 		return err
 	}
-	return run.visitListings(ctx, run.source.listCurrentVersions, run.target.listCurrentVersions,
+	err = run.visitListings(ctx, prefix, run.source.listCurrentVersions, run.target.listCurrentVersions,
 		func(ctx context.Context, pair keyPair) error {
 			_, hasFailed := run.failedKeys.Load(pair.key)
 			if hasFailed || pair.source == nil || pair.source.getLatest().etag == pair.target.getLatest().etag {
@@ -54,6 +56,10 @@ func (run *importer) visitAllKeys(ctx context.Context, visit keyVisitor) error {
 			}
 			return run.visitUnlistedKey(ctx, pair, visit)
 		})
+	if err != nil {
+		return err
+	}
+	return run.visitMarkerGaps(ctx, visit)
 }
 
 func (run *importer) fetchPair(ctx context.Context, key string) (pair keyPair, err error) {
@@ -77,10 +83,11 @@ func (run *importer) visitUnlistedKey(ctx context.Context, pair keyPair, visit k
 }
 
 // visitListings visits the keys of two listings concurrently, and records the outcomes.
-func (run *importer) visitListings(ctx context.Context, listSource, listTarget historyLister, visit keyVisitor) error {
+func (run *importer) visitListings(
+	ctx context.Context, prefix string, listSource, listTarget historyLister, visit keyVisitor,
+) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.SetLimit(run.options.Concurrency)
-	prefix := run.options.Prefix
 	err := mergeListings(listSource(ctx, prefix), listTarget(ctx, prefix), func(pair keyPair) {
 		run.updateReport(func(report *Report) { report.ListedKey = pair.key })
 		tasks.Go(func() error {
