@@ -10,5 +10,5 @@ A shorter limit would worsen [K19](k19-root-without-quorum.md) by the same amoun
 **Tests.** `TestCacheBoundsTheDelayOfRevocation` checks the bound. `TestRevocationReachesAGatewayWithoutTheRoot` is expected to fail.
 
 **What a partition allows.** `key revoke` reported success while the key still worked, so an operator could rely on it too early, for example to restore what the key had damaged.
-It now asks every gateway to fetch the keys, and otherwise waits out the minute. A refused connection counts as a confirmation, because a new process has no cache.
+It now asks every gateway to fetch the keys, and otherwise waits out the minute. A refused connection counted as a confirmation until [F1078](f1078-revocation-trusts-a-refusal.md).
 That costs a minute for each revocation while a gateway's host is silent. `TestKeyRevocationWaitsForASilentGateway` shows it. `key grant` and `customer suspend` do not wait.

@@ -37,8 +37,6 @@ type GatewayMasterKeys struct {
 	Name       string                `json:"name"`
 	MasterKeys []keyring.Fingerprint `json:"master_keys"`
 	Error      string                `json:"error,omitempty"`
-	// err is the cause of Error.
-	err error
 }
 
 // ActivationRisks are the absences that the operator accepts.
@@ -70,7 +68,7 @@ func (client *Client) syncGateways(ctx context.Context) ([]GatewayMasterKeys, er
 	for _, node := range listGateways(clusterMap) {
 		calls.Go(func() {
 			fingerprints, err := access.SyncVault.Call(ctx, client.Cluster.RPC, node.GetPeer(), metadata.Empty{})
-			gateway := GatewayMasterKeys{Name: node.Name, MasterKeys: fingerprints, err: err}
+			gateway := GatewayMasterKeys{Name: node.Name, MasterKeys: fingerprints}
 			if err != nil {
 				gateway.Error = err.Error()
 			}

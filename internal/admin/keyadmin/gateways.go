@@ -2,8 +2,6 @@ package keyadmin
 
 import (
 	"context"
-	"errors"
-	"syscall"
 	"time"
 
 	"restripe/internal/admin/describe"
@@ -25,8 +23,8 @@ func (client *Client) WaitForGatewayKeys(ctx context.Context) error {
 		}
 		var pendingNames []string
 		for _, gateway := range gateways {
-			// A process that starts later has no cached keys.
-			if gateway.err == nil || errors.Is(gateway.err, syscall.ECONNREFUSED) {
+			// A refused connection does not prove that the process has ended: a firewall can send the same reply.
+			if gateway.Error == "" {
 				isConfirmed[gateway.Name] = true
 			} else if !isConfirmed[gateway.Name] {
 				pendingNames = append(pendingNames, gateway.Name)
