@@ -40,6 +40,8 @@ func (current *Map) DeriveFormerHost(previous Node, info NodeInfo) string {
 	for _, node := range current.Nodes {
 		switch {
 		case node.State == NodeReplaced:
+		case node.State == NodeLost && node.GetHost() == host && !isOnOwnMachine(node):
+			// A lost node does not keep its name from passing to another machine.
 		case node.GetHost() == host && node.GetPlacementNode().Host != previous.GetPlacementNode().Host &&
 			(!hasOtherMachine || !isOnOwnMachine(node)):
 			return ""
@@ -63,7 +65,8 @@ func updateUnifiedHosts(previous, next *Map, delta Delta) {
 		recorded := previous.Nodes[node.ID]
 		return recorded.Host != node.Host || recorded.Address != node.Address || recorded.FormerHost != node.FormerHost ||
 			!slices.Equal(recorded.Roles, node.Roles) ||
-			recorded.Machine != node.Machine || (recorded.State == NodeReplaced) != (node.State == NodeReplaced)
+			recorded.Machine != node.Machine || (recorded.State == NodeReplaced) != (node.State == NodeReplaced) ||
+			(recorded.State == NodeLost) != (node.State == NodeLost)
 	}
 	setUnifiedHost := func(id topology.NodeID, host string) {
 		if node := nodes[id]; node.unifiedHost != host {
@@ -93,9 +96,13 @@ func unifyHostNames(nodes map[topology.NodeID]Node, level release.Level) map[str
 		host    string
 	}
 	newHosts, declaredHosts := map[machineHost][]string{}, map[machineHost][]string{}
+	hostMachines := map[string][]clock.MachineID{}
 	for _, node := range nodes {
 		if node.Machine == 0 || node.State == NodeReplaced {
 			continue
+		}
+		if node.State != NodeLost {
+			hostMachines[node.GetHost()] = append(hostMachines[node.GetHost()], node.Machine)
 		}
 		if node.FormerHost != "" {
 			key := machineHost{node.Machine, node.FormerHost}
@@ -108,7 +115,9 @@ func unifyHostNames(nodes map[topology.NodeID]Node, level release.Level) map[str
 	}
 	unified := map[string]string{}
 	for _, node := range nodes {
-		if node.State == NodeReplaced {
+		// The name of a lost node may have passed to another machine.
+		isOtherMachine := func(machine clock.MachineID) bool { return machine != node.Machine }
+		if node.State == NodeReplaced || node.State == NodeLost && slices.ContainsFunc(hostMachines[node.GetHost()], isOtherMachine) {
 			continue
 		}
 		key := machineHost{node.Machine, node.GetHost()}

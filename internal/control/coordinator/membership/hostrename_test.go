@@ -175,3 +175,15 @@ func TestNodeMovesBetweenTheHostsOfAClusterOnOneMachine(t *testing.T) {
 	})
 	require.Equal(t, 5, countPlacementHosts(f.restartNode(1, 1, setHostIndex(1))))
 }
+
+// F1080.
+func TestMachineTakesTheAddressOfALostNode(t *testing.T) {
+	f := newMachineFixture(t, release.Level5, wideHostProfile, 5, 4)
+	f.setNodeStates(cluster.NodeLost, 1)
+	for id := topology.NodeID(2); id <= 4; id++ {
+		require.Equal(t, 5, countPlacementHosts(f.restartNode(id, id, setHostIndex(10))), "node %s", id)
+	}
+	for id := topology.NodeID(5); id <= 8; id++ {
+		require.Equal(t, 5, countPlacementHosts(f.restartNode(id, id, setHostIndex(0))), "node %s", id)
+	}
+}
