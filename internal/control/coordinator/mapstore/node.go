@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"slices"
 
+	"restripe/internal/base/release"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
 	"restripe/internal/shard"
@@ -38,14 +39,23 @@ func (editor Editor) UpdateNode(node, next cluster.Node) {
 		return
 	}
 	editor.revokeFormerRoles(node, next)
+	next.FormerRoles = nil
+	if editor.FormatVersion >= release.Level5 && next.CertificateSerial == node.CertificateSerial {
+		next.FormerRoles = listLostRoles(node, next)
+	}
 	editor.PutNode(next)
+}
+
+// listLostRoles returns the roles that next lacks, and that node has had with its certificate.
+func listLostRoles(node, next cluster.Node) []config.Role {
+	return slices.DeleteFunc(slices.Concat(node.Roles, node.FormerRoles), next.HasRole)
 }
 
 // revokeFormerRoles revokes the former certificate of a node that has restarted with a new one and without a role,
 // unless another node has it too. deploy replaces that certificate, but cannot reach the cluster.
 func (editor Editor) revokeFormerRoles(node, next cluster.Node) {
 	former := node.CertificateSerial
-	hasLostRole := slices.ContainsFunc(node.Roles, func(role config.Role) bool { return !next.HasRole(role) })
+	hasLostRole := len(listLostRoles(node, next)) > 0
 	isReplaced := former != "" && next.CertificateSerial != "" && next.CertificateSerial != former
 	if !hasLostRole || !isReplaced || next.Name != node.Name || next.Address != node.Address {
 		return
