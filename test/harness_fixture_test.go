@@ -35,11 +35,11 @@ import (
 const (
 	fixturePattern = "testdata/cluster-v*.gob.gz"
 	// currentFixturePath has this build's formats. The other fixtures are those of releases, and are never rewritten.
-	currentFixturePath = "testdata/cluster-v4.gob.gz"
+	currentFixturePath = "testdata/cluster-v5.gob.gz"
 	fixtureNodeCount   = 15
 	// fourthParityPattern matches the fixtures of 16 nodes with 9 metadata servers.
 	fourthParityPattern     = "testdata/fourth-parity-v*.gob.gz"
-	currentFourthParityPath = "testdata/fourth-parity-v4.gob.gz"
+	currentFourthParityPath = "testdata/fourth-parity-v5.gob.gz"
 	// These test-only keys are stored in the fixture, and protect nothing.
 	fixtureAccessKey = "TESTONLYFIXTUREKEY00"
 	fixtureSecretKey = "test-only-secret-of-the-stored-fixture-0"
