@@ -76,7 +76,7 @@ func TestRelayedCallIsAuditedWithItsFirstCaller(t *testing.T) {
 		_, err := wire.CallMethod.Call(t.Context(), c.client, c.peers[index%3], request)
 		require.NoError(t, err)
 		if firstHop := <-firstHops; len(auditor.callers) > 0 {
-			require.Equal(t, firstHop, <-auditor.callers)
+			require.EqualExportedValues(t, firstHop, <-auditor.callers)
 			return
 		}
 	}

@@ -7,3 +7,4 @@
 - **Options.** An index of prefixes in each cached key would be faster still, but is a second form of the grants.
 - **Tests.** `TestRightsOfABucketTakeTimeLinearInTheGrants`. `TestRightsOfAPrefixFollowFromThoseOfItsKeys` shows that the answers are the same.
 - **Cost.** None.
+- **Removed again.** The loop also checked the request's context. A client that had closed its sending side then got 500 now and then, which `TestReadsIgnoreInputWithoutEffect` showed in CI. The loop is short without it.

@@ -48,9 +48,6 @@ func (handler Handler) ListBuckets(request *exchange.Request, response *exchange
 	result := listBucketsResult{Owner: request.GetOwner(), Prefix: xmldoc.Text(prefix)}
 	grants := request.Caller.GetKey().Grants
 	for _, bucket := range buckets {
-		if err := request.Context.Err(); err != nil {
-			return err
-		}
 		if bucket.Name <= after || !strings.HasPrefix(bucket.Name, prefix) || grants.GetAnyRights(bucket.Name) == 0 {
 			continue
 		}
