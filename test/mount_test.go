@@ -3,6 +3,7 @@ package test
 import (
 	"os"
 	"os/exec"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -34,20 +35,27 @@ func TestColdStartOutlastsLateMounts(t *testing.T) {
 	c := startRoleCluster(t, 3, "1h")
 	objects := c.putObjects("early/", 1)
 	c.killAllNodes()
-	exits := make(chan error, len(c.storageNames))
+	errorOutputs := make(chan string, len(c.storageNames))
 	for _, name := range c.storageNames {
 		require.NoError(t, os.Rename(c.getPath(name, ""), c.getPath(name, ".unmounted")))
 		command := c.newNodeCommand("server", name)
+		var stderr strings.Builder
+		command.Stderr = &stderr
 		require.NoError(t, command.Start())
 		t.Cleanup(func() { _ = command.Process.Kill() })
-		go func() { exits <- command.Wait() }()
+		go func() {
+			_ = command.Wait()
+			errorOutputs <- stderr.String()
+		}()
 	}
 	for _, name := range c.storageNames {
 		waitUntil(t, name+" listens", func() bool { return isListening(c.nodes[name].Address) })
 		require.NoError(t, os.Rename(c.getPath(name, ""), c.getPath(name, ".hidden")))
 		require.NoError(t, os.Rename(c.getPath(name, ".unmounted"), c.getPath(name, "")))
 	}
-	waitUntil(t, "the nodes have exited without a root", func() bool { return len(exits) == len(c.storageNames) })
+	for range c.storageNames {
+		require.Contains(t, <-errorOutputs, "has been mounted", "the nodes exit without a root")
+	}
 	c.startNodes(c.listNames()...)
 	c.runAdminCommand("wait", "healthy")
 	c.verifyObjects(objects)
