@@ -1,6 +1,7 @@
 package object_test
 
 import (
+	"crypto/rand"
 	"slices"
 	"strings"
 	"testing"
@@ -15,23 +16,26 @@ import (
 
 var oversizedKey = strings.Repeat("m", 1000)
 
-// putKeysAroundOversizedKey gives oversizedKey 5 MB of delete markers.
-func (g *gateway) putKeysAroundOversizedKey() {
-	require.NoError(g.t, g.changeVersioning(bucketmeta.VersioningEnabled))
+// makeKeyOversized gives a key of 1,000 bytes 5 MB of delete markers.
+func (g *gateway) makeKeyOversized(key string) {
 	for range 10 {
-		targets := slices.Repeat([]metadata.DeleteTarget{{Key: oversizedKey}}, 500)
-		_, err := g.DeleteObjects(g.ctx, g.bucket, targets)
+		_, err := g.DeleteObjects(g.ctx, g.bucket, slices.Repeat([]metadata.DeleteTarget{{Key: key}}, 500))
 		require.NoError(g.t, err)
 	}
+}
+
+func (g *gateway) putKeysAroundOversizedKey() {
+	require.NoError(g.t, g.changeVersioning(bucketmeta.VersioningEnabled))
+	g.makeKeyOversized(oversizedKey)
 	for _, key := range []string{"a", "b", "y", "z"} {
 		require.NoError(g.t, g.putBytes(key, []byte(key)))
 	}
 }
 
-func (g *gateway) requireKeysAroundOversizedKey() {
+func (g *gateway) requireKeysAroundOversizedKey(oversizedCount int) {
 	entries, err := g.listAllPages(g.ListVersions, metadata.ListQuery{Limit: 1000})
 	require.NoError(g.t, err)
-	require.Equal(g.t, 5004, len(entries))
+	require.Equal(g.t, 5000*oversizedCount+4, len(entries))
 	for _, key := range []string{"a", "b", "y", "z"} {
 		g.requireBytes(key, nil, []byte(key))
 	}
@@ -46,7 +50,7 @@ func testOversizedKeyStaysWithItsOwner(t *testing.T, c *rangeCluster) {
 	require.Equal(t, owner, bucket.SelectTablet(oversizedKey))
 	require.NotEqual(t, owner, bucket.SelectTablet("b"))
 	require.NotEqual(t, owner, bucket.SelectTablet("y"))
-	g.requireKeysAroundOversizedKey()
+	g.requireKeysAroundOversizedKey(1)
 
 	t.Log("the planners come to rest")
 	c.setSplitObjects(t, 100)
@@ -64,11 +68,18 @@ func testOversizedKeyIsConvertedInPlace(t *testing.T, c *rangeCluster) {
 	g := c.startGateway(t)
 	require.NoError(t, rangestest.CreateOldBucket(c.ctx, c.adminClient, g.bucket, ""))
 	g.putKeysAroundOversizedKey()
-	owner := c.fetchBucket(g).SelectTablet(oversizedKey)
+	// No single destination has both keys.
+	hashed, otherKey := c.fetchBucket(g), oversizedKey
+	owner := hashed.SelectTablet(oversizedKey)
+	for hashed.SelectTablet(otherKey) == owner {
+		otherKey = oversizedKey + rand.Text()[:8]
+	}
+	g.makeKeyOversized(otherKey)
 	c.setSplitObjects(t, 1<<40)
 	bucket := c.waitForBucket(g, func(bucket bucketmeta.Bucket) bool { return !bucket.Directory.IsHashed() })
 	require.Equal(t, owner, bucket.SelectTablet(oversizedKey))
-	g.requireKeysAroundOversizedKey()
+	require.Equal(t, hashed.SelectTablet(otherKey), bucket.SelectTablet(otherKey))
+	g.requireKeysAroundOversizedKey(2)
 }
 
 func testTransferOutlastsAnAbandonedDeletion(t *testing.T, c *rangeCluster) {
