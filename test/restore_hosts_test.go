@@ -23,7 +23,7 @@ func TestRestoreOntoANewHostFindsLaterNodes(t *testing.T) {
 	later := c.nodes[c.storageNames[0]]
 	later.Name, later.Directory, later.Address = name, c.getPath(name, ""), fmt.Sprint("127.0.0.1:", lastPort)
 	later.CredentialsFile = config.GetCredentialsPath(c.directory, name)
-	c.nodes[name] = later
+	c.nodes[name], c.storageNames = later, append(c.storageNames, name)
 	c.setRoles(name, config.RoleStorage)
 	c.startNodes(name)
 	c.waitUntilRegistered(name)
@@ -40,5 +40,5 @@ func TestRestoreOntoANewHostFindsLaterNodes(t *testing.T) {
 	c.replaceDisks(seed)
 	c.startNodes(seed)
 	output := c.runAdminCommand("metadata", "restore", backupDirectory, "--risk-losing-writes", "--json")
-	require.Equal(t, len(c.storageNames)+2, decodeJSON[backup.RestoreReport](t, output).NodeCount)
+	require.Equal(t, len(c.storageNames)+1, decodeJSON[backup.RestoreReport](t, output).NodeCount)
 }
