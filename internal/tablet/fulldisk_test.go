@@ -25,6 +25,12 @@ import (
 	"restripe/internal/tablet/wire"
 )
 
+func skipDiskFillingTest(t *testing.T) {
+	if testing.Short() || hasRaceDetector {
+		t.Skip("slow: with the race detector, the disks in memory take minutes to fill and over 20 GiB")
+	}
+}
+
 // storeMiB writes 1 MiB of random values under keys that start with prefix, or deletes them. It checks no space.
 func (c *testCluster) storeMiB(id ID, prefix string, isDeletion bool) {
 	c.t.Helper()
@@ -74,13 +80,11 @@ func waitForCatchUp(t *testing.T, node, other *testNode, id ID) {
 	require.Eventually(t, func() bool {
 		d := node.host.getDriver(id)
 		return d != nil && d.status.Load().IsRecovered && d.status.Load().Applied >= expectedIndex
-	}, 3*waitTimeout, 10*time.Millisecond, "node %d catches up with tablet %d", node.peer.ID, id)
+	}, maxSnapshotRetryDelay+waitTimeout, 10*time.Millisecond, "node %d catches up with tablet %d", node.peer.ID, id)
 }
 
 func TestOverwritesNeverFillTheDisks(t *testing.T) {
-	if testing.Short() {
-		t.Skip("slow")
-	}
+	skipDiskFillingTest(t)
 	c := startCluster(t, 3, 3, HostOptions{})
 	c.requireCall(incrementMethod, "key", 1)
 	for _, node := range c.nodes {
@@ -95,9 +99,7 @@ func TestOverwritesNeverFillTheDisks(t *testing.T) {
 }
 
 func TestExhaustedDisksStillElectLeadersAndCommitDeletions(t *testing.T) {
-	if testing.Short() {
-		t.Skip("slow")
-	}
+	skipDiskFillingTest(t)
 	t.Parallel()
 	for _, freeMiB := range []int64{2, 12} {
 		c := startCluster(t, 3, 3, HostOptions{})
@@ -116,9 +118,7 @@ func TestExhaustedDisksStillElectLeadersAndCommitDeletions(t *testing.T) {
 }
 
 func TestFullVoterCatchesUpAfterTheTabletHasShrunk(t *testing.T) {
-	if testing.Short() {
-		t.Skip("slow")
-	}
+	skipDiskFillingTest(t)
 	// The full disk holds up to 48 MiB of the tablet, and then has no room for remainingMiB beside them.
 	const capacityMiB, peakMiB = 56, 64
 	for isLeader, remainingMiB := range map[bool]int{false: 0, true: 6} {
@@ -153,7 +153,7 @@ func requireOutdatedReplica(t *testing.T, node, other *testNode) {
 	require.Eventually(t, func() bool {
 		retryTimes[d.snapshotRetryAt.Load()] = true
 		return len(retryTimes) > 2 || d.status.Load().Applied >= expectedIndex
-	}, 3*waitTimeout, 10*time.Millisecond)
+	}, maxSnapshotRetryDelay+waitTimeout, 10*time.Millisecond)
 	require.Never(t, d.isStopped, time.Second, 10*time.Millisecond)
 	knownbug.ExpectFailure(t, "K18", knownbug.CheckMinimum("applied index", d.status.Load().Applied, expectedIndex))
 }
@@ -348,9 +348,7 @@ func (c *testCluster) fillLogs() (options HostOptions) {
 }
 
 func TestHostStartsOnADiskThatItsLogHasFilled(t *testing.T) {
-	if testing.Short() {
-		t.Skip("slow")
-	}
+	skipDiskFillingTest(t)
 	t.Parallel()
 	c := startCluster(t, 1, 1, HostOptions{})
 	node, options := c.nodes[0], c.fillLogs()

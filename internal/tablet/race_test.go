@@ -1,0 +1,5 @@
+//go:build race
+
+package tablet
+
+const hasRaceDetector = true
