@@ -9,6 +9,7 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
+	"restripe/internal/admin/adminconn"
 	"restripe/internal/admin/describe"
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/topology"
@@ -16,8 +17,12 @@ import (
 	"restripe/internal/cluster/reconfig"
 	"restripe/internal/cluster/voterplan"
 	"restripe/internal/config"
+	"restripe/internal/control/fanout"
+	"restripe/internal/control/replicaset"
 	"restripe/internal/control/reporting"
 	"restripe/internal/erasure"
+	"restripe/internal/metadata"
+	"restripe/internal/tablet"
 )
 
 // StartDrain begins to move everything off the selected nodes, unless the other nodes cannot take it.
@@ -176,9 +181,31 @@ func (client *Client) WaitForDrain(
 			return "", err
 		}
 		pending, err := describeDrain(selected, usage)
+		if pending == "" && err == nil {
+			pending, err = client.describeUnpublishedReplica(ctx, selected)
+		}
 		onProgress(pending)
 		return pending, err
 	})
+}
+
+// describeUnpublishedReplica asks the leaders for their members. One that has added a selected node just before its
+// drain began may not have told the map yet.
+func (client *Client) describeUnpublishedReplica(ctx context.Context, selected selection) (pending string, err error) {
+	ids := selected.listIDs()
+	addMembership := func(membership replicaset.Membership) {
+		isSelected := func(member tablet.Member) bool { return slices.Contains(ids, member.Peer.ID) }
+		if slices.ContainsFunc(membership.Members, isSelected) {
+			pending = fmt.Sprintf("a replica of tablet %d remains", membership.Tablet)
+		}
+	}
+	root, err := adminconn.CallRoot(ctx, client.Conn, replicaset.GetMembership, metadata.Empty{})
+	if err != nil {
+		return "", err
+	}
+	addMembership(root)
+	err = fanout.CallTablets(ctx, client.Cluster, selected.Map, replicaset.GetMembership, metadata.Empty{}, addMembership)
+	return pending, err
 }
 
 func describeDrain(selected selection, usage reporting.UsageReport) (pending string, err error) {
