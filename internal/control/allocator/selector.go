@@ -211,7 +211,7 @@ func (selector *volumeSelector) takeRingIndex() (uint64, error) {
 	if selector.ringIndex != nil {
 		return *selector.ringIndex, nil
 	}
-	index, err := volumemeta.TakeVolumeIndex(selector.transaction, selector.Kind)
+	index, err := volumemeta.TakeVolumeIndex(selector.transaction, getRingSequence(selector.Kind))
 	return uint64(index)*uint64(selector.clusterMap.Settings.TabletCount) + uint64(selector.tabletID) - 1, err
 }
 

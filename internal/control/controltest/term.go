@@ -65,8 +65,11 @@ type StubRoot struct {
 	Delta        atomic.Pointer[cluster.Delta]
 }
 
-// StartConfirmedTerm returns the term of a new tablet's leader, and the endpoint of its root.
-func StartConfirmedTerm(t *testing.T, root *StubRoot) (*Term, *rpctest.Endpoint) {
+// StartConfirmedTerm returns the term of a new tablet's leader, and the endpoint of its root. Each of registerHandlers
+// adds methods to that root.
+func StartConfirmedTerm(
+	t *testing.T, root *StubRoot, registerHandlers ...func(*tablet.Host),
+) (*Term, *rpctest.Endpoint) {
 	endpoint := rpctest.StartEndpoint(t, rpctest.NewCredentials(t), topology.Peer{ID: 2})
 	host, err := tablet.OpenHost(tablet.HostOptions{
 		Directory: "metadata", FileSystem: vfs.NewMem(), Self: endpoint.Peer, Server: endpoint.Server,
@@ -76,6 +79,9 @@ func StartConfirmedTerm(t *testing.T, root *StubRoot) (*Term, *rpctest.Endpoint)
 	t.Cleanup(func() { require.NoError(t, host.Close()) })
 	fencing.ConfirmLineages.Handle(host, root.ConfirmLineages)
 	mapclient.GetDelta.Handle(host, root.GetDelta)
+	for _, register := range registerHandlers {
+		register(host)
+	}
 	require.NoError(t, tablet.Bootstrap(t.Context(), endpoint.Client, metadata.RootTablet,
 		[]topology.Peer{endpoint.Peer}))
 	client := mapclient.New(endpoint.Client, []string{endpoint.Peer.Address})
