@@ -15,7 +15,7 @@ STEP_MESSAGE = "volume step done"
 # Of each message.
 MAX_LINES_PER_MINUTE = 20
 MAX_UNPARSED_LINE_COUNT = 200
-RECORD_KINDS = ("usage", "status", "phases", "steps", "probe", "calibration", "load_levels")
+RECORD_KINDS = ("usage", "status", "phases", "steps", "probe", "calibration", "load_levels", "periods")
 MAX_LINE_LENGTH = 400
 MAX_LOG_LINE_COUNT = 6000
 

@@ -78,6 +78,7 @@ lost_rack=$("${site[@]}" deploy --binary "$1" --gateways 2 --metadata-servers 14
 	$(seq -f machine%g 0 $last_index))
 run_step start && run_step calibrate && run_step load && run_step clients &&
 	run_step phase baseline packing gc baseline split merge uncapped-split uncapped-merge && run_step show 60 &&
+	run_step paired 48 && run_step phase merge &&
 	lose_rack && run_step phase rack-loss && run_step finish && run_step overload 1 2 4 || echo 'a step has failed' >&2
 run_step collect OUTPUT >/dev/null
 run_step stop

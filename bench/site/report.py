@@ -5,6 +5,7 @@ import lzma
 import math
 import statistics
 
+import paired
 import slow_requests
 from breakdown import Breakdown, get_mean
 from markdown import format_values, print_table
@@ -112,6 +113,14 @@ class Report:
                                  "GET p50", "GET p99", "LIST p99", "PUT p99",
                                  "DELETE p99", "Bare TCP p99"], gateway_rows)
         self.add_latency_verdicts(medians, slowest)
+
+    def print_paired_periods(self, breakdown):
+        def get_latencies(operation, is_selected):
+            return [Latencies(gateway["latencies"].get(operation, {}), is_selected) for gateway in self.gateways]
+        for run_number, p99 in paired.print_periods(self.operator["periods"], breakdown, get_latencies).items():
+            wave, pause = p99.get("wave", math.nan), p99.get("pause", math.nan)
+            self.add_verdict(f"Paired run {run_number}: read p99 within {MAX_BASELINE_RATIO} times that of the pauses",
+                             f"{wave:.1f} ms, {wave / pause:.2f}", wave <= MAX_BASELINE_RATIO * pause)
 
     def print_load_levels(self, breakdown):
         rows = []
@@ -343,6 +352,7 @@ class Report:
         breakdown = Breakdown(self.site, self.documents, self.phases)
         breakdown.print_tables()
         self.print_latencies()
+        self.print_paired_periods(breakdown)
         self.print_load_levels(breakdown)
         self.print_slowest_reads()
         self.print_waves()

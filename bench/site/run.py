@@ -15,6 +15,7 @@ sys.dont_write_bytecode = True
 import calibration
 import collect
 import network
+import paired
 import phases
 import plot
 import report
@@ -123,13 +124,13 @@ def get_client_command(machine, load_factor, duration):
             "--zipf", 0 if machine.role_index % 2 else 0.99, "--clean-up=false"]
 
 
-def start_clients(machine, _options):
+def start_clients(machine, options):
     """Starts the clients, which run through all phases and between them."""
     site = machine.site
     if machine.role == "gateway":
         samples_path = machine.data_directory / "records" / f"requests-{time.time():.0f}.csv"
-        machine.start_process("run", [*get_client_command(machine, 1, CLIENT_DURATION), "--samples", samples_path],
-                              machine.get_result_path("run"))
+        command = get_client_command(machine, options.factor, CLIENT_DURATION)
+        machine.start_process("run", [*command, "--samples", samples_path], machine.get_result_path("run"))
         machine.start_worker("transfers", "tcp", TRANSFER_RATE, "inf")
         time.sleep(site.window_seconds / 6)
         machine.check_processes(["run", "transfers"])
@@ -276,8 +277,10 @@ def parse_options():
     add_step("start", start_machine)
     add_step("calibrate", calibrate_machine)
     add_step("load", load_data)
-    add_step("clients", start_clients)
+    add_step("clients", start_clients).add_argument("factor", nargs="?", type=float, default=1,
+                                                    help="multiple of the rate")
     add_step("phase", follow_phases).add_argument("names", nargs="*", help=", ".join(phases.ACTIONS))
+    add_step("paired", paired.run_paired_split).add_argument("seconds", type=float, help="duration, at most 480")
     add_step("show", show_latencies).add_argument("seconds", type=float, help="age of the oldest request")
     add_step("pause-rack", schedule_pause).add_argument("seconds", type=float, help="delay of the pause")
     add_step("finish", finish_run)
