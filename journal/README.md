@@ -42,6 +42,7 @@ A file describes the code of its time. The manual in [docs/](../docs) describes 
 - [Where the time of an uncapped build goes](disk-timeline.md)
 - [The fixed cost of a merge](merge-time.md)
 - [The first seconds of a repair and of a split](repair-start.md)
+- [Spreading the repair of a rack](repair-spread.md)
 - [One scheduler per node](scheduler.md)
 - [The disk throttle](disk-throttle.md)
 - [Read latency on hard disks](hard-disk-reads.md)
