@@ -66,7 +66,9 @@ type mockSource struct {
 func startMockSource(t *testing.T, versioning string) *mockSource {
 	source := &mockSource{
 		versioning: versioning, histories: map[string][]*mockVersion{}, order: s3Order, pageSize: 1000,
-		documents: map[string]string{"location": "<LocationConstraint/>", "tagging": "<Tagging><TagSet/></Tagging>"},
+		documents: map[string]string{
+			"location": "<LocationConstraint/>", "tagging": "<Tagging><TagSet/></Tagging>", "acl": formatACL("<ID>owner</ID>"),
+		},
 		now:       time.Date(2024, 1, 1, 0, 0, 0, 0, time.UTC),
 		intercept: func(*http.Request, *httptest.ResponseRecorder) {},
 	}
@@ -74,6 +76,11 @@ func startMockSource(t *testing.T, versioning string) *mockSource {
 	t.Cleanup(server.Close)
 	source.endpoint = server.URL
 	return source
+}
+
+func formatACL(grantee string) string {
+	return "<AccessControlPolicy><Owner><ID>owner</ID></Owner><AccessControlList><Grant><Grantee>" + grantee +
+		"</Grantee><Permission>READ</Permission></Grant></AccessControlList></AccessControlPolicy>"
 }
 
 // addVersion is PutObject, a multipart upload, or without parts DeleteObject.

@@ -168,6 +168,7 @@ func TestImportOfRandomHistories(t *testing.T) {
 			}
 			require.NotEmpty(t, run.histories)
 			run.removeDifferences()
+			run.requireSuccess("--restore-deleted")
 			run.requireExactCopy()
 		})
 	}

@@ -130,6 +130,33 @@ func TestImportKeepsClientWrites(t *testing.T) {
 	})
 }
 
+// L22.
+func TestImportRestoresNoDeletedVersion(t *testing.T) {
+	// checkDeletion imports the key, and calls precede before a client deletes every version.
+	checkDeletion := func(precede func(mockImport), parts ...string) func(*testing.T, mockImport) {
+		return func(t *testing.T, run mockImport) {
+			run.addVersion("key", parts...)
+			run.requireExactCopy()
+			precede(run)
+			for _, stored := range run.fetchTarget()["key"] {
+				require.NoError(t, run.target.RemoveObject(t.Context(), run.bucket, "key",
+					minio.RemoveObjectOptions{VersionID: stored.ID}))
+			}
+			run.requireFailure("deleted after an import")
+			require.Empty(t, run.fetchTarget())
+			run.requireSuccess("--restore-deleted")
+			run.requireExactCopy()
+		}
+	}
+	doNothing := func(mockImport) {}
+	runImportScenarios(t, []importScenario{
+		{"object", "", checkDeletion(doNothing, "content")},
+		{"overwritten object", "", checkDeletion(func(run mockImport) { run.putClientVersion("key") }, "content")},
+		{"multipart version", minio.Enabled, checkDeletion(doNothing, strings.Repeat("a", minPartSize), "last")},
+		{"delete marker", minio.Enabled, checkDeletion(doNothing)},
+	})
+}
+
 func TestImportReadsListingsOfOtherStores(t *testing.T) {
 	checkOrder := func(order listingOrder) func(*testing.T, mockImport) {
 		return func(t *testing.T, run mockImport) {
@@ -363,6 +390,29 @@ func TestImportKeepsProtection(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, []any{minio.Compliance, uint(365)}, []any{*mode, *dayCount})
 		}},
+		{"ACLs", "", func(t *testing.T, run mockImport) {
+			run.addVersion("private", "content")
+			run.addVersion("shared", "content")
+			sharedPath := "/shared"
+			run.intercept = func(request *http.Request, response *httptest.ResponseRecorder) {
+				if request.URL.Query().Has("acl") && strings.HasSuffix(request.URL.Path, sharedPath) {
+					response.Body = bytes.NewBufferString(formatACL("<URI>AllUsers</URI>"))
+				}
+			}
+			require.EqualValues(t, 1, run.requireFailure("grants READ to AllUsers").CopiedVersionCount)
+			run.requireSuccess("--drop-acls")
+			require.EqualValues(t, 1, run.requireFailure("grants READ to AllUsers", "--verify").FailedKeyCount)
+			run.requireSuccess("--verify", "--drop-acls")
+			sharedPath = importSourceBucket + "/"
+			require.Len(t, run.requireFailure("grants READ to AllUsers").SettingDifferences, 1)
+			run.intercept = func(request *http.Request, response *httptest.ResponseRecorder) {
+				if request.URL.Query().Has("acl") {
+					replaceWithError(response, http.StatusForbidden, "AccessDenied")
+				}
+			}
+			run.requireFailure("read the ACL")
+			run.requireSuccess("--drop-acls")
+		}},
 		{"later locks of a version", minio.Enabled, func(t *testing.T, run mockImport) {
 			setRetention := func(mode minio.RetentionMode, rest time.Duration) {
 				run.documents["retention"] = fmt.Sprintf("<Retention><Mode>%s</Mode><RetainUntilDate>%s</RetainUntilDate></Retention>",
@@ -405,7 +455,8 @@ func TestImportKeepsAttributes(t *testing.T) {
 			run.requireSuccess("--opaque-etags")
 			checkCopiedETag(t, run)
 		}},
-		{"store that ignores the parameter tagging", "", func(_ *testing.T, run mockImport) {
+		{"store that ignores the parameters tagging and acl", "", func(_ *testing.T, run mockImport) {
+			delete(run.documents, "acl")
 			delete(run.documents, "tagging")
 			run.addVersion("key", "content")
 			run.requireExactCopy()

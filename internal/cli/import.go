@@ -50,6 +50,10 @@ func newImportCommand() *cobra.Command {
 		"write nothing, and compare the settings, and the order, bytes, headers, tags and locks of all versions")
 	flags.BoolVar(&options.HasOpaqueETags, "opaque-etags", false,
 		"read each version twice, because the source's ETags are no MD5 digests")
+	flags.BoolVar(&options.MayRestoreDeleted, "restore-deleted", false,
+		"copy the missing versions even if the cluster may have deleted them after an earlier import")
+	flags.BoolVar(&options.DropsACLs, "drop-acls", false,
+		"accept that the copies are private although the source's ACLs grant access to others")
 	isJSON := addJSONFlag(flags)
 	_, _, _ = command.MarkFlagRequired("from"), command.MarkFlagRequired("to"), command.MarkFlagRequired("bucket")
 	command.RunE = func(command *cobra.Command, _ []string) error {

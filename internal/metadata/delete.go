@@ -152,9 +152,9 @@ func (versions *keyVersions) deleteTarget(target DeleteTarget, now time.Time, sp
 	case version == nil:
 		return "", nil
 	case version.IsDeleteMarker:
-		return target.VersionID, versions.removeVersion(*version, now, false)
+		return target.VersionID, versions.deleteVersion(*version, now, false)
 	}
-	return "", versions.removeVersion(*version, now, target.BypassesGovernance)
+	return "", versions.deleteVersion(*version, now, target.BypassesGovernance)
 }
 
 // addDeleteMarker returns a non-nil spaceErr unless the marker replaces the null version, and so needs no space.

@@ -41,7 +41,7 @@ func restoreBatch(transaction *tablet.Transaction, id tablet.ID, batch RestoreBa
 		if err != nil {
 			return err
 		}
-		restored := marker{DeletionEpoch: bucket.DeletionEpoch, Excluded: stored.Excluded}
+		restored := marker{DeletionEpoch: bucket.DeletionEpoch, Excluded: stored.Excluded, ImportState: stored.ImportState}
 		err = restored.installConfiguration(
 			transaction,
 			MarkerRequest{Bucket: bucket.ID, Configuration: bucket.Configuration, ConfigurationEpoch: bucket.ConfigurationEpoch},

@@ -90,8 +90,9 @@ func prepareMarker(transaction *tablet.Transaction, request destinationRequest) 
 type Chunk struct {
 	BatchID
 	Region keyspace.Region
-	// ConfigurationEpoch is that of the source's marker.
+	// ConfigurationEpoch and ImportState are those of the source's marker.
 	ConfigurationEpoch uint64
+	ImportState        importState `cbor:",omitempty"`
 	Records            []tablet.Record
 	IsLast             bool
 }
@@ -128,6 +129,7 @@ func importChunk(transaction *tablet.Transaction, chunk Chunk) error {
 		cursor = record.Key
 	}
 	if chunk.IsLast {
+		bucket.ImportState = max(bucket.ImportState, chunk.ImportState)
 		storeOwnership(transaction, chunk.Bucket, bucket, chunk.Region, true)
 		incomingTable.Delete(transaction, chunk.Bucket[:])
 		lastBatchTable.Put(transaction, chunk.Bucket[:], chunk.Number)

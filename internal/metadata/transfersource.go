@@ -46,6 +46,8 @@ type outgoingBatch struct {
 	Region keyspace.Region `cbor:"2,keyasint"`
 	// ConfigurationEpoch is that of the marker under which the last of the records can have been written.
 	ConfigurationEpoch uint64 `cbor:"3,keyasint,omitempty"`
+	// ImportState is that of the same marker.
+	ImportState importState `cbor:"270,keyasint,omitempty"`
 }
 
 // BatchRequest asks a source for its next batch.
@@ -101,7 +103,9 @@ func SendBatch(
 	if batch.Region.IsEmpty() {
 		return sent, nil
 	}
-	chunk := Chunk{BatchID: id, Region: batch.Region, ConfigurationEpoch: batch.ConfigurationEpoch}
+	chunk := Chunk{
+		BatchID: id, Region: batch.Region, ConfigurationEpoch: batch.ConfigurationEpoch, ImportState: batch.ImportState,
+	}
 	for cursor := []byte(nil); !chunk.IsLast; {
 		// The records no longer change, so this read needs no confirmation.
 		chunk.Records, err = tablet.ViewUnconfirmed(leader, func(reader tablet.Reader) (records []tablet.Record, err error) {
@@ -150,7 +154,9 @@ func excludeBatch(
 	if isFinished || isOpen || !exists || !isOwned || ownedKeys != region.Keys {
 		return batch, errkind.Conflict.Errorf("batch %d is obsolete, or the tablet lacks its keys %s", id.Number, region.Keys)
 	}
-	batch = outgoingBatch{Number: id.Number, Region: region, ConfigurationEpoch: bucket.ConfigurationEpoch}
+	batch = outgoingBatch{
+		Number: id.Number, Region: region, ConfigurationEpoch: bucket.ConfigurationEpoch, ImportState: bucket.ImportState,
+	}
 	outgoingTable.Put(transaction, id.Bucket[:], batch)
 	storeOwnership(transaction, id.Bucket, bucket, region, false)
 	return batch, prepareExport(transaction, id.Bucket, region)

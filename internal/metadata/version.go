@@ -157,6 +157,8 @@ type Origin struct {
 	Previous VersionStamp
 	// RecordsImport is true once release.Level5 is active.
 	RecordsImport bool `cbor:",omitempty"`
+	// MayRestoreDeleted admits the version although the bucket has deleted versions after an import.
+	MayRestoreDeleted bool `cbor:",omitempty"`
 }
 
 // VersionStamp identifies a version, even the null version. The zero value stands for a key without versions.
@@ -195,13 +197,18 @@ func (versions *keyVersions) importVersion(version *Object, now time.Time, origi
 			"key %q has a null version that is not recorded as imported: delete that version if the import may replace it",
 			key,
 		)
-	case existing != nil:
+	}
+	if err := versions.admitImport(origin); err != nil {
+		return err
+	}
+	if existing != nil {
 		if err := versions.removeVersion(*existing, now, false); err != nil {
 			return err
 		}
 	}
 	if origin.RecordsImport {
 		version.IsImported, version.HasForeignETag = true, version.ETag != origin.ETag
+		versions.nextImportState = hasImported
 	}
 	version.ModifiedAt, version.ETag = origin.ModifiedAt.UTC(), origin.ETag
 	if origin.VersionID != NullVersion {

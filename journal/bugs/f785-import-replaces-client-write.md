@@ -15,8 +15,4 @@ The same mistake hid a client's version behind an older one if the source's cloc
 
 **Cost.** 4 bytes per imported version. A `null` version that was imported before level 5 is not replaced: the key is reported until that copy is deleted.
 
-## A repeated import restores deleted keys
-
-This lead holds, and remains. After a permanent deletion the cluster keeps nothing of a version, so a deleted copy equals one that was never made. Telling them apart needs a tombstone for every deletion, for ever, and deleting a copy is also how an operator asks for a new one. A delete marker is respected. The guide says not to import after the clients have moved.
-
-**Independent check of the limit.** A model-run review found that tombstones are needed only to tell deleted versions from those never copied. One flag of the bucket, set when an imported version is permanently deleted, would let a later import refuse. That has not been built.
+A repeated import also restored deleted keys: see [L22](l22-import-restores-deleted-versions.md).

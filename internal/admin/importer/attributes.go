@@ -97,19 +97,27 @@ func selectStoredHeaders(received http.Header) http.Header {
 	return stored
 }
 
-func (b *bucket) fetchTags(ctx context.Context, listed version) (url.Values, error) {
-	var tagging struct {
-		Tags []struct{ Key, Value string } `xml:"TagSet>Tag"`
-	}
-	err := b.streamRequest(ctx, b.newSubresourceRead(listed, "tagging"), func(received http.Header, body io.Reader) error {
-		// A store without tags may ignore the parameter, and send the object.
+// fetchSubresource leaves document unchanged if listed or its store lacks the subresource.
+func (b *bucket) fetchSubresource(ctx context.Context, listed version, subresource, rootName string, document any) error {
+	err := b.streamRequest(ctx, b.newSubresourceRead(listed, subresource), func(received http.Header, body io.Reader) error {
+		// Such a store may ignore the parameter, and send the object.
 		if trimETag(received.Get("ETag")) == listed.etag &&
 			received.Get("Content-Length") == strconv.FormatInt(listed.size, 10) {
 			return nil
 		}
-		return decodeDocument(body, "Tagging", &tagging)
+		return decodeDocument(body, rootName, document)
 	})
-	if err != nil && !isAbsent(err) {
+	if isAbsent(err) {
+		return nil
+	}
+	return err
+}
+
+func (b *bucket) fetchTags(ctx context.Context, listed version) (url.Values, error) {
+	var tagging struct {
+		Tags []struct{ Key, Value string } `xml:"TagSet>Tag"`
+	}
+	if err := b.fetchSubresource(ctx, listed, "tagging", "Tagging", &tagging); err != nil {
 		return nil, err
 	}
 	tags := url.Values{}

@@ -148,7 +148,7 @@ func (run *importer) prepareBuckets(ctx context.Context) error {
 	run.clockOffsetSeconds = sourceClock.getMaxOffsetSeconds(targetClock)
 	run.report.SettingDifferences = listSettingDifferences(run.source.configuration, run.target.configuration,
 		run.options.VerifiesOnly)
-	return nil
+	return run.checkBucketACL(ctx)
 }
 
 // raiseProtection creates the bucket if it is missing, and copies each setting in which source protects more.

@@ -33,7 +33,7 @@ const (
 	abortTimeout    = 10 * time.Second
 )
 
-func newOriginHeader(next version, target history) http.Header {
+func (run *importer) newOriginHeader(next version, target history) http.Header {
 	header := http.Header{}
 	header.Set(exchange.OriginVersionHeader, string(next.id))
 	header.Set(exchange.OriginTimeHeader, time.Unix(next.unixSeconds, 0).UTC().Format(time.RFC3339))
@@ -44,6 +44,9 @@ func newOriginHeader(next version, target history) http.Header {
 		latest := target[len(target)-1]
 		header.Set(exchange.OriginPreviousHeader, fmt.Sprintf("%s@%d", latest.id, latest.unixSeconds))
 	}
+	if run.options.MayRestoreDeleted {
+		header.Set(exchange.OriginRestoreHeader, "true")
+	}
 	return header
 }
 
@@ -52,6 +55,9 @@ func newOriginHeader(next version, target history) http.Header {
 func (run *importer) copyVersion(ctx context.Context, listed version, origin http.Header) (isReadTwice bool, err error) {
 	if listed.isDeleteMarker {
 		_, err := run.target.sendRequest(ctx, request{method: http.MethodDelete, key: listed.key, header: origin})
+		return false, err
+	}
+	if err := run.checkVersionACL(ctx, listed); err != nil {
 		return false, err
 	}
 	fetched, err := run.source.fetchAttributes(ctx, listed)

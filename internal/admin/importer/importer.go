@@ -43,6 +43,10 @@ type Options struct {
 	VerifiesOnly bool
 	// HasOpaqueETags reads each version twice, instead of taking the source's ETags for MD5 digests.
 	HasOpaqueETags bool
+	// MayRestoreDeleted copies the missing versions although the target may have deleted them after an earlier import.
+	MayRestoreDeleted bool
+	// DropsACLs reads no ACL. Otherwise one that grants more than the owner's access fails its key or bucket.
+	DropsACLs bool
 	// OnProgress and OnUnlistedFailure are never called concurrently.
 	OnProgress func(Report)
 	// OnUnlistedFailure receives each failure that does not fit into Report.Failures.
@@ -62,8 +66,8 @@ type Report struct {
 	FailedKeyCount    int64 `json:"failed_key_count"`
 	// Failures has the first maxListedFailures.
 	Failures []Failure `json:"failures"`
-	// SettingDifferences describes the versioning, Object Lock and encryption settings in which the buckets differ.
-	// An import omits those in which the target protects more.
+	// SettingDifferences describes the versioning, Object Lock and encryption settings in which the buckets differ,
+	// and the grants of the source's ACL. An import omits the settings in which the target protects more.
 	SettingDifferences []string `json:"setting_differences"`
 	// ListedKey is the key that the listing has reached.
 	ListedKey string `json:"-"`
@@ -229,7 +233,7 @@ func (run *importer) importVersion(ctx context.Context, next version, target his
 			}
 		}
 		isAttempted = true
-		isReadTwice, err = run.copyVersion(ctx, next, newOriginHeader(next, target))
+		isReadTwice, err = run.copyVersion(ctx, next, run.newOriginHeader(next, target))
 		return err
 	})
 	if err != nil {

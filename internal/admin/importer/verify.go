@@ -81,6 +81,9 @@ func (run *importer) compareVersion(ctx context.Context, listed version) error {
 	if listed.isDeleteMarker {
 		return nil
 	}
+	if err := run.checkVersionACL(ctx, listed); err != nil {
+		return err
+	}
 	var fetched [2]attributes
 	var digests [2][]byte
 	reads, ctx := errgroup.WithContext(ctx)

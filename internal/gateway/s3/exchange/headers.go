@@ -45,10 +45,14 @@ const (
 	OriginETagHeader = "x-amz-restripe-etag"
 	// OriginPreviousHeader has the key's latest version as ID@UNIX_SECONDS. It is absent for a key without versions.
 	OriginPreviousHeader = "x-amz-restripe-previous"
+	// OriginRestoreHeader is "true" if the version may be one that the cluster has deleted.
+	OriginRestoreHeader = "x-amz-restripe-restore-deleted"
 )
 
-// OriginHeaders lists those four.
-var OriginHeaders = []string{OriginVersionHeader, OriginTimeHeader, OriginETagHeader, OriginPreviousHeader}
+// OriginHeaders lists those five.
+var OriginHeaders = []string{
+	OriginVersionHeader, OriginTimeHeader, OriginETagHeader, OriginPreviousHeader, OriginRestoreHeader,
+}
 
 // DefaultContentType is that of an object that was stored without one.
 const DefaultContentType = "binary/octet-stream"

@@ -157,7 +157,7 @@ func parseOrigin(request *exchange.Request, isDeleteMarker bool) (*metadata.Orig
 	if err := request.RequireRight(access.Import); err != nil {
 		return nil, err
 	}
-	origin := &metadata.Origin{}
+	origin := &metadata.Origin{MayRestoreDeleted: request.Header.Get(exchange.OriginRestoreHeader) == "true"}
 	var err error
 	if origin.VersionID, err = exchange.ParseVersionID(request.Header.Get(exchange.OriginVersionHeader)); err != nil {
 		return nil, err
