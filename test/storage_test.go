@@ -205,7 +205,14 @@ func (cluster *testCluster) startUploads(uploadCount int) (abortUploads func()) 
 func TestDeletingEverythingLeavesUnderOnePercent(t *testing.T) {
 	cluster := startCluster(t, "--range-split-objects", "500")
 	nodes := cluster.readManifest().Nodes
-	emptyMetadataBytes := cluster.getStatus().MetadataBytes
+	// The checkpoint of the usage has a fixed size of 256 timestamps, and an empty cluster stores it after a minute.
+	initialMetadataBytes := cluster.getStatus().MetadataBytes
+	var emptyMetadataBytes int64
+	waitUntil(t, "the root has stored the checkpoint of the usage", func() bool {
+		time.Sleep(time.Second)
+		emptyMetadataBytes = cluster.getStatus().MetadataBytes
+		return emptyMetadataBytes >= initialMetadataBytes+256*7
+	})
 
 	// The largest objects are uploaded in parts, and their readers pin them.
 	large := cluster.putObjects("large/", []int64{mebibyte, 5 * mebibyte, 13 * mebibyte, 25 * mebibyte, 37 * mebibyte})
