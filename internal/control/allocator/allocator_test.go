@@ -63,7 +63,7 @@ func TestBusyTabletWritesToEveryNode(t *testing.T) {
 	a := newClientSelector(controltest.NewRackMap(12, slices.Repeat([]int{20}, 15)...))
 	a.clusterMap.Settings.TabletCount, a.OpenTarget = 256, volumeCount
 	for range volumeCount {
-		index, err := ServeRingIndex(t.Context(), leader, tablet.RequestID{}, a.Kind)
+		index, err := new(RingIndexIssuer).ServeRingIndex(t.Context(), leader, tablet.RequestID{}, a.Kind)
 		require.NoError(t, err)
 		a.ringIndex = &index
 		reserveVolume(t, leader, a)
@@ -102,18 +102,24 @@ func TestBusyTabletWritesToEveryNode(t *testing.T) {
 
 func TestRingIndexIsKeptUntilUsedAndNeedsNoRoot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var source ringIndexSource
-		waitForTimeout := func(ctx context.Context) (uint64, error) {
+		source := ringIndexSource{term: t.Context(), fetchIndex: func(ctx context.Context) (uint64, error) {
 			<-ctx.Done()
 			return 0, ctx.Err()
+		}}
+		takeIndex := func() *uint64 {
+			require.True(t, source.waitForIndexes(t.Context(), 1))
+			return source.takeIndex()
 		}
-		takeIndex := func(context.Context) (uint64, error) { return 7, nil }
-		require.Nil(t, source.getIndexLocked(t.Context(), waitForTimeout))
-		require.Nil(t, source.getIndexLocked(t.Context(), takeIndex))
+		require.Nil(t, takeIndex())
+		source.fetchIndex = func(context.Context) (uint64, error) { return 7, nil }
+		require.Nil(t, takeIndex())
 		time.Sleep(ringIndexRetryDelay)
-		require.Equal(t, new(uint64(7)), source.getIndexLocked(t.Context(), takeIndex))
-		fail := func(context.Context) (uint64, error) { return 0, io.EOF }
-		require.Equal(t, new(uint64(7)), source.getIndexLocked(t.Context(), fail))
+		require.Equal(t, new(uint64(7)), takeIndex())
+		synctest.Wait()
+		source.fetchIndex = func(context.Context) (uint64, error) { return 0, io.EOF }
+		source.returnIndex(6)
+		require.Equal(t, new(uint64(6)), takeIndex())
+		require.Equal(t, new(uint64(7)), takeIndex(), "the prefetched index")
 	})
 }
 
@@ -185,7 +191,7 @@ func TestBatchOfReservationsTakesConsecutiveBlocksUntilAVolumeIsExhausted(t *tes
 		clusterMap.Nodes[id] = node
 	}
 	clusterMap.Settings.VolumeSize = capacityBlocks * shard.BlockSize * int64(clusterMap.Settings.Code.DataSlots)
-	allocator := New(leader, client, nil)
+	allocator := New(t.Context(), leader, client, nil)
 	request := Request{ReservationRequest: volumeapi.ReservationRequest{BlockCount: blockCount}, OpenTarget: 1}
 	_, err := allocator.reserveBatch(t.Context(), []Request{request})
 	require.ErrorIs(t, err, errNeedsNewVolume)

@@ -4,34 +4,60 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/topology"
+	"restripe/internal/cluster"
+	"restripe/internal/cluster/mapclient"
 	"restripe/internal/control/controltest"
 	"restripe/internal/control/volumeapi"
 	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/shard"
 	"restripe/internal/tablet"
+	"restripe/internal/tablet/tablettest"
 )
 
 const ringNodeCount = 18
 
-// startAllocator returns the allocator of the only tablet of ringNodeCount nodes, whose root serves TakeRingIndex with
-// serve.
-func startAllocator(
-	t *testing.T, serve func(context.Context, volumemeta.VolumeKind) (uint64, error),
-) *Allocator {
+// ringRoot serves the root's methods that an allocator calls.
+type ringRoot struct {
+	nextIndexes [volumemeta.PackedVolume + 1]atomic.Uint64
+	// isFailing and isSilent apply to TakeRingIndex.
+	isFailing, isSilent atomic.Bool
+	syncCount           atomic.Int32
+}
+
+func (root *ringRoot) takeRingIndex(
+	ctx context.Context, _ *tablet.Leader, _ tablet.RequestID, kind volumemeta.VolumeKind,
+) (uint64, error) {
+	if root.isSilent.Load() {
+		<-ctx.Done()
+		return 0, ctx.Err()
+	}
+	if root.isFailing.Load() {
+		return 0, errkind.Invalid.Errorf("the root issues no index")
+	}
+	return root.nextIndexes[kind].Add(1) - 1, nil
+}
+
+func (root *ringRoot) getDelta(context.Context, *tablet.Leader, tablet.RequestID, uint64) (cluster.Delta, error) {
+	root.syncCount.Add(1)
+	return cluster.Delta{}, errkind.Invalid.Errorf("the root has no map")
+}
+
+// startAllocator returns the allocator of the only tablet of ringNodeCount nodes.
+func startAllocator(t *testing.T, root *ringRoot) *Allocator {
 	t.Helper()
 	term, _ := controltest.StartConfirmedTerm(t, &controltest.StubRoot{}, func(host *tablet.Host) {
-		TakeRingIndex.Handle(host, func(
-			ctx context.Context, _ *tablet.Leader, _ tablet.RequestID, kind volumemeta.VolumeKind,
-		) (uint64, error) {
-			return serve(ctx, kind)
-		})
+		TakeRingIndex.Handle(host, root.takeRingIndex)
+		mapclient.GetDelta.Handle(host, root.getDelta)
 	})
 	clusterMap := term.Cluster.GetMap()
 	*clusterMap = *controltest.NewMap(ringNodeCount)
@@ -40,7 +66,12 @@ func startAllocator(
 		clusterMap.Nodes[id] = node
 	}
 	clusterMap.Settings.TabletCount, clusterMap.Settings.VolumeSize = 1, 1<<30
-	return New(term.Leader, term.Cluster, nil)
+	return New(t.Context(), term.Leader, term.Cluster, nil)
+}
+
+func waitForPrefetch(t *testing.T, allocator *Allocator) {
+	t.Helper()
+	require.True(t, allocator.openVolumes[volumemeta.GeneralVolume].ringIndexes.waitForIndexes(t.Context(), 1))
 }
 
 func newRequest(kind volumemeta.VolumeKind, openTarget int) Request {
@@ -52,27 +83,81 @@ func newRequest(kind volumemeta.VolumeKind, openTarget int) Request {
 
 // A pass of the ring has 6 volumes, and gives each of the 18 nodes 2 of the slots that a split reads.
 func TestGeneralAndPackedVolumesShareOnePassOfTheRing(t *testing.T) {
-	var nextIndexes [volumemeta.PackedVolume + 1]atomic.Uint64
-	for name, serve := range map[string]func(context.Context, volumemeta.VolumeKind) (uint64, error){
-		"root's sequence": func(_ context.Context, kind volumemeta.VolumeKind) (uint64, error) {
-			return nextIndexes[kind].Add(1) - 1, nil
-		},
-		"tablet's sequence": func(context.Context, volumemeta.VolumeKind) (uint64, error) {
-			return 0, errkind.Invalid.Errorf("the root issues no index")
-		},
-	} {
+	for name, isFailing := range map[string]bool{"root's sequence": false, "tablet's sequence": true} {
 		t.Run(name, func(t *testing.T) {
-			allocator, sourceCounts := startAllocator(t, serve), map[topology.NodeID]int{}
-			for _, kind := range []volumemeta.VolumeKind{volumemeta.GeneralVolume, volumemeta.PackedVolume} {
-				for openTarget := 1; openTarget <= 3; openTarget++ {
-					reservation, err := allocator.AllocateBlocks(t.Context(), newRequest(kind, openTarget))
-					require.NoError(t, err)
-					for _, node := range reservation.Volume.ListSlotNodes()[6:12] {
-						sourceCounts[node]++
-					}
-				}
+			var root ringRoot
+			root.isFailing.Store(isFailing)
+			allocator, sources := startAllocator(t, &root), map[shard.VolumeID][]topology.NodeID{}
+			for len(sources) < 6 {
+				kind := []volumemeta.VolumeKind{volumemeta.GeneralVolume, volumemeta.PackedVolume}[len(sources)/3]
+				waitForPrefetch(t, allocator)
+				reservation, err := allocator.AllocateBlocks(t.Context(), newRequest(kind, 3))
+				require.NoError(t, err)
+				sources[reservation.Volume.ID] = reservation.Volume.ListSlotNodes()[6:12]
+			}
+			sourceCounts := map[topology.NodeID]int{}
+			for _, node := range slices.Concat(slices.Collect(maps.Values(sources))...) {
+				sourceCounts[node]++
 			}
 			require.Equal(t, slices.Repeat([]int{2}, ringNodeCount), slices.Collect(maps.Values(sourceCounts)))
 		})
 	}
+}
+
+func TestGatewayGetsANewVolumeAfterACollectionWithoutTheRoot(t *testing.T) {
+	var root ringRoot
+	allocator := startAllocator(t, &root)
+	reserveVolume := func() volumemeta.Volume {
+		reservation, err := allocator.ReserveBlocks(t.Context(), volumeapi.ReservationRequest{BlockCount: 1})
+		require.NoError(t, err)
+		return reservation.Volume
+	}
+	waitForPrefetch(t, allocator)
+	first := reserveVolume()
+	waitForPrefetch(t, allocator)
+	// A move leaves the gateways an index, which is number 2.
+	_, err := allocator.AllocateBlocks(t.Context(), newRequest(volumemeta.PackedVolume, 1))
+	require.NoError(t, err)
+	root.isSilent.Store(true)
+	syncCount, clusterMap := root.syncCount.Load(), allocator.cluster.GetMap()
+	clusterMap.CollectionEpoch++
+
+	successor := reserveVolume()
+	require.NotEqual(t, first.ID, successor.ID)
+	_, expectedNodes, err := newClientSelector(clusterMap).placeVolume(2)
+	require.NoError(t, err)
+	require.Equal(t, expectedNodes, successor.ListSlotNodes())
+	require.Equal(t, successor.ID, reserveVolume().ID, "a further volume would need the root")
+	require.Equal(t, syncCount, root.syncCount.Load())
+}
+
+func TestNarrowVolumeIsOpenedOnlyAfterASyncOfTheMap(t *testing.T) {
+	var root ringRoot
+	allocator := startAllocator(t, &root)
+	_, err := allocator.ReserveBlocks(t.Context(), volumeapi.ReservationRequest{BlockCount: 1})
+	require.NoError(t, err)
+	syncCount, avoided := root.syncCount.Load(), []topology.NodeID{1, 2, 3, 4}
+	reservation, err := allocator.ReserveBlocks(t.Context(), volumeapi.ReservationRequest{BlockCount: 1, Avoided: avoided})
+	require.NoError(t, err)
+	require.Equal(t, "6+3", reservation.Volume.Profile.String())
+	require.Eventually(t, func() bool { return root.syncCount.Load() > syncCount }, 10*time.Second, time.Millisecond)
+}
+
+func TestConcurrentCallsGetConsecutiveRingIndexes(t *testing.T) {
+	leader, issuer := tablettest.StartLeader(t), &RingIndexIssuer{}
+	indexes := make([]uint64, 200)
+	var calls sync.WaitGroup
+	for call := range indexes {
+		calls.Go(func() {
+			var err error
+			indexes[call], err = issuer.ServeRingIndex(t.Context(), leader, tablet.RequestID{}, volumemeta.GeneralVolume)
+			assert.NoError(t, err)
+		})
+	}
+	calls.Wait()
+	for expectedIndex, index := range slices.Sorted(slices.Values(indexes)) {
+		require.EqualValues(t, expectedIndex, index)
+	}
+	_, err := issuer.ServeRingIndex(t.Context(), leader, tablet.RequestID{}, volumemeta.PackedVolume+1)
+	require.ErrorIs(t, err, errkind.Invalid)
 }

@@ -89,7 +89,7 @@ func (selector *volumeSelector) reserveBlocks(mayCreate bool) (reservation volum
 	selector.updateRotation(open, usable)
 	var allocation volumemeta.Allocation
 	switch {
-	case len(usable) >= selector.OpenTarget:
+	case len(usable) >= selector.OpenTarget || selector.isOverdue && len(usable) > 0:
 		reservation.Volume = selector.rotation.selectNext(usable)
 		allocation, err = volumemeta.GetAllocation(selector.transaction, reservation.Volume.ID)
 	case !mayCreate:

@@ -207,7 +207,7 @@ func newTestMover(t *testing.T, leader *tablet.Leader, controlBudget *budget.Con
 	return New(Dependencies{
 		Leader: leader, Cluster: client, Budget: controlBudget, Logger: slog.Default(), Index: index,
 		Shares:    workload.NewShares(),
-		Allocator: allocator.New(leader, client, index.NoteChanges),
+		Allocator: allocator.New(t.Context(), leader, client, index.NoteChanges),
 		Collector: collector.New(collector.Dependencies{Leader: leader, Cluster: client, Index: index}),
 	})
 }

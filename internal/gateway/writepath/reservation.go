@@ -12,6 +12,7 @@ import (
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/mapclient"
 	"restripe/internal/control/volumeapi"
+	"restripe/internal/erasure"
 	"restripe/internal/metadata"
 	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/shard"
@@ -51,17 +52,27 @@ type reservationKey struct {
 type heldReservation struct {
 	volumeapi.Reservation
 	receivedAt time.Time
+	// policy is the profile that the cohorts of the volume had at receivedAt.
+	policy erasure.Profile
 	// checkedMap is the latest map under which isUsable has held. It is weak, because an idle pool would keep it alive.
 	checkedMap weak.Pointer[cluster.Map]
 }
 
-// isUsable reports whether a row in the reservation's volume has full protection under clusterMap.
+// isOutdated reports whether a collection or a wave is about to seal the volume, whose row would then be written twice.
+func (held *heldReservation) isOutdated(clusterMap *cluster.Map) bool {
+	return held.Volume.CreationCollectionEpoch < clusterMap.CollectionEpoch ||
+		held.Volume.CreationWave < clusterMap.Wave.ID &&
+			clusterMap.GetPolicyProfile(held.Volume.ListSlotNodes()) != held.policy
+}
+
+// isUsable reports whether the reservation's volume takes a row, with full protection, under clusterMap.
 func (held *heldReservation) isUsable(clusterMap *cluster.Map) bool {
 	if held.checkedMap.Value() == clusterMap {
 		return true
 	}
 	isUnhealthy := func(entry volumemeta.Shard) bool { return !clusterMap.IsShardHealthy(entry) }
-	if slices.ContainsFunc(held.Volume.Shards, isUnhealthy) || !clusterMap.SurvivesFailureDomain(&held.Volume) {
+	if slices.ContainsFunc(held.Volume.Shards, isUnhealthy) || !clusterMap.SurvivesFailureDomain(&held.Volume) ||
+		held.isOutdated(clusterMap) {
 		return false
 	}
 	held.checkedMap = weak.Make(clusterMap)
@@ -106,11 +117,12 @@ func (pool *reservationPool) takeBlocks(
 	}
 	pool.cluster.SyncMapForVolume(ctx, &reservation.Volume)
 	blocks := consumeBlocks(&reservation, blockCount)
+	policy := pool.cluster.GetMap().GetPolicyProfile(reservation.Volume.ListSlotNodes())
 	pool.mutex.Lock()
 	defer pool.mutex.Unlock()
 	unused := pool.unused[key]
 	pool.unused[key] = append(unused[max(0, len(unused)+1-maxReservations):],
-		&heldReservation{Reservation: reservation, receivedAt: time.Now()})
+		&heldReservation{Reservation: reservation, receivedAt: time.Now(), policy: policy})
 	return &reservation.Volume, blocks, nil
 }
 
