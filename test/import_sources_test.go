@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -189,6 +190,18 @@ func TestImportReadsListingsOfOtherStores(t *testing.T) {
 			run.addVersion("key", "named")
 			run.requireExactCopy()
 		}},
+		{"date that a change of the lock has advanced", minio.Enabled, func(_ *testing.T, run mockImport) {
+			locked := run.addVersion("key", "first")
+			run.addVersion("key")
+			run.addVersion("key", "second")
+			run.requireExactCopy()
+			run.addVersion("key", "third")
+			expected := run.observeHistories()
+			locked.modifiedAt = run.now
+			run.requireSuccess()
+			require.Equal(run.t, expected, run.fetchTarget())
+			run.requireSuccess("--verify")
+		}},
 		{"deleted key that ListObjectsV2 still has", minio.Enabled, func(_ *testing.T, run mockImport) {
 			run.addVersion("key", "content")
 			run.documents["list-type"] = run.formatListing(nil)
@@ -304,6 +317,36 @@ func TestImportVerificationFindsDifferences(t *testing.T) {
 					minio.RemoveObjectOptions{VersionID: entry.ID}))
 			}
 			run.requireFailure("the target lacks version", "--verify")
+		}},
+		{"key behind a page of keys that begin with it", minio.Enabled, func(t *testing.T, run mockImport) {
+			run.order, run.pageSize = seaweedOrder, 3
+			run.requireSuccess()
+			for _, key := range []string{"deleted", "live", "partial"} {
+				for index := range 4 {
+					run.addVersion(fmt.Sprint(key, "-", index), "listed")
+				}
+				run.addVersion(key, "oldest")
+				run.addVersion(key, "newer")
+			}
+			run.addVersion("deleted")
+			// Only the prefix KEY.versions lists the oldest version of "partial", and any of the other two.
+			run.intercept = func(request *http.Request, response *httptest.ResponseRecorder) {
+				query, histories := request.URL.Query(), run.histories
+				if !query.Has("versions") {
+					return
+				}
+				defer func() { run.histories = histories }()
+				if key, isDirectory := strings.CutSuffix(query.Get("prefix"), ".versions"); isDirectory {
+					run.histories = map[string][]*mockVersion{key: histories[key]}
+					query.Del("prefix")
+				} else {
+					run.histories = maps.Clone(histories)
+					run.histories["deleted"], run.histories["live"], run.histories["partial"] = nil, nil, histories["partial"][1:]
+				}
+				response.Body = bytes.NewBufferString(run.formatListing(query))
+			}
+			run.requireFailure("omits this key")
+			require.Equal(t, run.observeHistories(), run.fetchTarget())
 		}},
 		{"key that the listing of versions omits", minio.Enabled, func(t *testing.T, run mockImport) {
 			run.intercept = func(request *http.Request, response *httptest.ResponseRecorder) {
@@ -485,6 +528,19 @@ func TestImportKeepsAttributes(t *testing.T) {
 			for key, history := range run.histories {
 				require.Equal(t, history[0].header.Get(name), run.fetchHeader(key).Get(name), key)
 			}
+			run.histories["single"][0].header.Set(name, base64.StdEncoding.EncodeToString(first[:]))
+			run.histories["multipart"][0].header.Set(name, base64.StdEncoding.EncodeToString(first[:])+"-2")
+			unchecked := run.addVersion("unchecked", "last")
+			run.requireSuccess()
+			unchecked.header.Set(name, base64.StdEncoding.EncodeToString(last[:]))
+			require.EqualValues(t, 3, run.requireFailure("checksum-sha256", "--verify").FailedKeyCount)
+			// No copy has a composite checksum whose parts are unknown.
+			run.intercept = func(request *http.Request, response *httptest.ResponseRecorder) {
+				if request.URL.Query().Has("partNumber") {
+					replaceWithError(response, http.StatusNotImplemented, "NotImplemented")
+				}
+			}
+			run.requireSuccess("--verify", "--prefix", "multipart")
 		}},
 	})
 }

@@ -47,7 +47,7 @@ func newImportCommand() *cobra.Command {
 	flags.StringVar(&options.Prefix, "prefix", "", "cover only the keys that begin with this `text`")
 	flags.IntVar(&options.Concurrency, "concurrency", 16, "number of keys in progress")
 	flags.BoolVar(&options.VerifiesOnly, "verify", false,
-		"write nothing, and compare the settings, and the order, bytes, headers, tags and locks of all versions")
+		"write nothing, and compare the settings, and the order, bytes, headers, checksums, tags and locks of all versions")
 	flags.BoolVar(&options.HasOpaqueETags, "opaque-etags", false,
 		"read each version twice, because the source's ETags are no MD5 digests")
 	flags.BoolVar(&options.MayRestoreDeleted, "restore-deleted", false,

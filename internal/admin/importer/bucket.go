@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -47,6 +48,8 @@ type bucket struct {
 	configuration bucketConfiguration
 	// markerKeys has the keys after which a listing of a source's versions has continued on another page.
 	markerKeys sync.Map
+	// hasMarkerOrder is true once a page has had a delete marker after a version, so the store does not group them.
+	hasMarkerOrder atomic.Bool
 }
 
 func openBucket(location Location, isTarget bool) (*bucket, error) {

@@ -65,21 +65,23 @@ func (run *importer) copyVersion(ctx context.Context, listed version, origin htt
 		return false, err
 	}
 	header := fetched.newWriteHeader()
-	digestText, partCountText, isMultipart := strings.Cut(listed.etag, "-")
+	digestText, _, isMultipart := strings.Cut(listed.etag, "-")
 	digest, err := hex.DecodeString(digestText)
 	if err != nil || len(digest) != md5.Size || run.options.HasOpaqueETags || fetched.encryption == kmsAlgorithm {
 		digest = nil
 	}
-	if isMultipart && listed.size > 0 || listed.size > maxPartSize {
+	if listed.needsParts() {
 		job := multipartCopy{listed: listed, digest: digest, attributes: header, completion: origin}
-		if job.partSizes, err = run.fetchPartSizes(ctx, listed, partCountText); err != nil {
+		if job.partSizes, err = run.fetchPartSizes(ctx, listed); err != nil {
 			return false, err
 		}
 		hasSameParts := job.partSizes != nil
 		if !hasSameParts {
 			job.partSizes, job.digest = divideSize(listed.size), nil
 		}
-		job.addChecksum(fetched.checksum, hasSameParts)
+		if canKeepChecksum(listed, fetched.checksum, hasSameParts) {
+			job.addChecksum(fetched.checksum)
+		}
 		return job.digest == nil, run.copyParts(ctx, job)
 	}
 	if isReadTwice = digest == nil || isMultipart; isReadTwice {
@@ -89,7 +91,7 @@ func (run *importer) copyVersion(ctx context.Context, listed version, origin htt
 	}
 	maps.Copy(header, origin)
 	header.Set("Content-Md5", base64.StdEncoding.EncodeToString(digest))
-	if sum := fetched.checksum; sum.Algorithm != "" && sum.GetType() == metadata.FullObjectChecksum {
+	if sum := fetched.checksum; canKeepChecksum(listed, sum, false) {
 		header.Set(payload.GetChecksumHeader(sum.Algorithm), sum.Value)
 	}
 	err = run.source.readBytes(ctx, listed, byteRange{size: listed.size}, func(body io.Reader) error {
@@ -113,9 +115,8 @@ func newDigestError(listed version) error {
 }
 
 // fetchPartSizes returns nil unless the source tells the parts, and the target can store the same ones.
-func (run *importer) fetchPartSizes(
-	ctx context.Context, listed version, partCountText string,
-) (partSizes []int64, err error) {
+func (run *importer) fetchPartSizes(ctx context.Context, listed version) (partSizes []int64, err error) {
+	_, partCountText, _ := strings.Cut(listed.etag, "-")
 	partCount, _ := strconv.Atoi(partCountText)
 	var totalSize int64
 	for number := 1; number <= min(partCount, maxPartCount); number++ {
@@ -162,12 +163,21 @@ type multipartCopy struct {
 	attributes, completion http.Header
 }
 
-// addChecksum makes the target compute and check sum, unless that depends on parts that the copy does not have.
-func (job multipartCopy) addChecksum(sum metadata.Checksum, hasSameParts bool) {
-	isComposite := sum.GetType() == metadata.CompositeChecksum
-	if sum.Algorithm == "" || isComposite && !hasSameParts || !isComposite && !checksum.IsCRC(sum.Algorithm) {
-		return
+// needsParts reports whether the copy of listed is a multipart upload.
+func (listed version) needsParts() bool {
+	return strings.Contains(listed.etag, "-") && listed.size > 0 || listed.size > maxPartSize
+}
+
+// canKeepChecksum reports whether the target can compute sum for a copy of listed. It combines only CRCs across parts.
+func canKeepChecksum(listed version, sum metadata.Checksum, hasSameParts bool) bool {
+	if sum.GetType() == metadata.CompositeChecksum {
+		return hasSameParts
 	}
+	return sum.Algorithm != "" && (!listed.needsParts() || checksum.IsCRC(sum.Algorithm))
+}
+
+// addChecksum makes the target compute and check sum.
+func (job multipartCopy) addChecksum(sum metadata.Checksum) {
 	job.attributes.Set(exchange.ChecksumAlgorithmHeader, sum.Algorithm)
 	job.attributes.Set(exchange.ChecksumTypeHeader, string(sum.GetType()))
 	job.completion.Set(payload.GetChecksumHeader(sum.Algorithm), sum.Value)

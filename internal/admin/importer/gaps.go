@@ -3,6 +3,7 @@ package importer
 import (
 	"context"
 	"maps"
+	"net/http"
 	"slices"
 	"strings"
 )
@@ -34,6 +35,17 @@ func (gap markerGap) containsKey(key string) bool {
 	return key == gap.name || gap.isDirectory && key > gap.name && key < gap.name+"/"
 }
 
+// fetchVersionDirectory returns the versions that SeaweedFS keeps in the directory key + ".versions". Other stores return
+// none. The prefix key does not reach them if a page of keys such as key + "-1" precedes that directory.
+func (b *bucket) fetchVersionDirectory(ctx context.Context, key string) (listedKey, error) {
+	listed, err := b.findKey(ctx, key+".versions", key)
+	// A store refuses a prefix that is longer than its keys can be.
+	if getStatus(err) == http.StatusBadRequest {
+		return listedKey{key: key}, nil
+	}
+	return listed, err
+}
+
 // fetchGap returns the keys with a delete marker and the common prefixes in gap. The delimiter keeps this listing out of
 // the marker's directory.
 func (b *bucket) fetchGap(ctx context.Context, gap markerGap) (keys, prefixes []string, err error) {
@@ -42,6 +54,13 @@ func (b *bucket) fetchGap(ctx context.Context, gap markerGap) (keys, prefixes []
 		page, err = b.fetchPageWithRetries(ctx, listingQuery{prefix: gap.name, hasVersions: true, delimiter: "/"}, page)
 		if err != nil {
 			return nil, nil, err
+		}
+		if isFirst && page.IsTruncated {
+			stored, err := b.fetchVersionDirectory(ctx, gap.name)
+			if err != nil {
+				return nil, nil, err
+			}
+			page.entriesByKey[gap.name] = append(page.entriesByKey[gap.name], stored.entries...)
 		}
 		for key, entries := range page.entriesByKey {
 			if gap.containsKey(key) && slices.ContainsFunc(entries, listedEntry.isDeleteMarker) {

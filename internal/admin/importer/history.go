@@ -28,6 +28,22 @@ func (versions history) getLatest() version {
 	return versions[len(versions)-1]
 }
 
+// adoptCopiedDates returns a source's versions with the date of each one's copy, if that is earlier. SeaweedFS dates a
+// version by the latest change of its lock. Only for the null version does a later date mean another write.
+func (versions history) adoptCopiedDates(copies history) history {
+	copiedSeconds := make(map[metadata.VersionID]int64, len(copies))
+	for _, copied := range copies {
+		copiedSeconds[copied.id] = copied.unixSeconds
+	}
+	adopted := slices.Clone(versions)
+	for index, listed := range adopted {
+		if seconds, isCopied := copiedSeconds[listed.id]; isCopied && listed.id != metadata.NullVersion {
+			adopted[index].unixSeconds = min(listed.unixSeconds, seconds)
+		}
+	}
+	return adopted
+}
+
 func (entry listedEntry) isDeleteMarker() bool { return entry.XMLName.Local == "DeleteMarker" }
 
 // newHistory takes the entries of a key, the newest first.
@@ -45,9 +61,9 @@ func newHistory(entries []listedEntry) (versions history) {
 }
 
 // sortEntries returns the entries of a source's key, the newest first. It keeps the listed order where it can, because
-// S3 dates a version by the start of its upload. But versitygw lists the delete markers of a page before its versions,
-// and SeaweedFS lists the null version last, so those two kinds are positioned by their dates.
-func sortEntries(entries []listedEntry) ([]listedEntry, error) {
+// S3 dates a version by the start of its upload. But SeaweedFS lists the null version last, and versitygw the delete
+// markers of a page before its versions. So the former is positioned by its date, and the latter unless hasMarkerOrder.
+func sortEntries(entries []listedEntry, hasMarkerOrder bool) ([]listedEntry, error) {
 	if len(entries) <= 1 {
 		return entries, nil
 	}
@@ -59,14 +75,14 @@ func sortEntries(entries []listedEntry) ([]listedEntry, error) {
 		}
 		isListed[entry.VersionID] = true
 		if entry.IsLatest {
-			latest = insertEntry(latest, entry)
+			latest = insertEntry(latest, entry, hasMarkerOrder)
 		} else {
-			others = insertEntry(others, entry)
+			others = insertEntry(others, entry, hasMarkerOrder)
 		}
 	}
 	// SeaweedFS also sets IsLatest for a null version from before the versioning.
 	if len(latest) == 2 && latest[1].VersionID == metadata.NullVersion {
-		latest, others = latest[:1], insertEntry(others, latest[1])
+		latest, others = latest[:1], insertEntry(others, latest[1], hasMarkerOrder)
 	}
 	if len(latest) != 1 {
 		return nil, errDifferent.Errorf("the source lists %d versions with IsLatest, expected 1", len(latest))
@@ -75,10 +91,10 @@ func sortEntries(entries []listedEntry) ([]listedEntry, error) {
 }
 
 // insertEntry adds the next entry of a listing to sorted, which has the newest first.
-func insertEntry(sorted []listedEntry, entry listedEntry) []listedEntry {
+func insertEntry(sorted []listedEntry, entry listedEntry, hasMarkerOrder bool) []listedEntry {
 	index := len(sorted)
 	for index > 0 && entry.LastModified.After(sorted[index-1].LastModified) &&
-		(entry.VersionID == metadata.NullVersion || sorted[index-1].isDeleteMarker()) {
+		(entry.VersionID == metadata.NullVersion || !hasMarkerOrder && sorted[index-1].isDeleteMarker()) {
 		index--
 	}
 	return slices.Insert(sorted, index, entry)

@@ -191,7 +191,7 @@ func planKey(source, target history, clockOffsetSeconds int64) (plan keyPlan) {
 }
 
 func (run *importer) importKey(ctx context.Context, pair keyPair) error {
-	source, target := pair.source, pair.target
+	source, target := pair.source.adoptCopiedDates(pair.target), pair.target
 	plan := planKey(source, target, run.clockOffsetSeconds)
 	replacesNull := len(target) > 0 && len(plan.appendable) > 0 && run.source.configuration.versioning == ""
 	run.updateReport(func(report *Report) {

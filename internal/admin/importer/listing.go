@@ -79,6 +79,7 @@ func (page *listingPage) decodeEntries() (err error) {
 // fetchPage returns the page after previous, which is the zero value for the first one.
 func (b *bucket) fetchPage(ctx context.Context, query listingQuery, previous listingPage) (page listingPage, err error) {
 	read := request{method: http.MethodGet, query: url.Values{"encoding-type": {"url"}, "prefix": {query.prefix}}}
+	b.recordMarker(previous)
 	rootName, cursor := "ListBucket", map[string]string{"list-type": "2", "continuation-token": previous.NextContinuationToken}
 	if query.hasVersions {
 		read.query.Set("versions", "")
@@ -99,6 +100,10 @@ func (b *bucket) fetchPage(ctx context.Context, query listingQuery, previous lis
 	if err := page.decodeEntries(); err != nil {
 		return page, err
 	}
+	index := slices.IndexFunc(page.Elements, func(entry listedEntry) bool { return entry.XMLName.Local == "Version" })
+	if index >= 0 && slices.ContainsFunc(page.Elements[index:], listedEntry.isDeleteMarker) {
+		b.hasMarkerOrder.Store(true)
+	}
 	if page.IsTruncated && (page.getCursor() == listingPage{}.getCursor() || page.getCursor() == previous.getCursor()) {
 		return page, errors.New("a truncated page has no new marker or continuation token")
 	}
@@ -116,6 +121,20 @@ func (b *bucket) fetchPageWithRetries(
 		return page, fmt.Errorf("list bucket %q at %s: %w", b.name, b.core.EndpointURL().Host, err)
 	}
 	return page, nil
+}
+
+// isMarker also holds for a prefix of the next key marker, to which MinIO appends text of its own.
+func (page listingPage) isMarker(key string) bool {
+	return page.IsTruncated && strings.HasPrefix(page.NextKeyMarker, key)
+}
+
+// recordMarker precedes the request that continues page.
+func (b *bucket) recordMarker(page listingPage) {
+	for _, key := range slices.AppendSeq(slices.Clip(page.CommonPrefixes), maps.Keys(page.entriesByKey)) {
+		if page.isMarker(key) && !b.isTarget {
+			b.markerKeys.Store(key, nil)
+		}
+	}
 }
 
 func (page listingPage) getCursor() [3]string {
@@ -144,12 +163,7 @@ func (b *bucket) listKeys(ctx context.Context, query listingQuery) iter.Seq2[lis
 			}
 			for key, entries := range page.entriesByKey {
 				earlier := pending[key].entries
-				// MinIO appends text of its own to the marker.
-				isMarker := page.IsTruncated && strings.HasPrefix(page.NextKeyMarker, key)
-				if isMarker && !b.isTarget {
-					b.markerKeys.Store(key, nil)
-				}
-				pending[key] = listedKey{key, append(earlier, entries...), earlier != nil || isMarker}
+				pending[key] = listedKey{key, append(earlier, entries...), earlier != nil || page.isMarker(key)}
 			}
 			for _, key := range slices.Sorted(maps.Keys(pending)) {
 				mayContinue := page.IsTruncated && (len(page.entriesByKey) == 0 || page.entriesByKey[key] != nil)
@@ -216,7 +230,7 @@ func (b *bucket) resolveEntries(ctx context.Context, listed listedKey) ([]listed
 		isUnchanged := slices.Equal(newHistory(repeated.entries), newHistory(listed.entries))
 		listed = listedKey{listed.key, repeated.entries, repeated.isAtPageBoundary && !isUnchanged}
 	}
-	return sortEntries(listed.entries)
+	return sortEntries(listed.entries, b.hasMarkerOrder.Load())
 }
 
 // fetchHistory lists one key by itself.
@@ -228,8 +242,26 @@ func (b *bucket) fetchHistory(ctx context.Context, key string) (history, error) 
 	return newHistory(listed.entries), err
 }
 
+// fetchKey prefers the listing of a source's directory of versions, which only lacks the null version.
 func (b *bucket) fetchKey(ctx context.Context, key string) (listedKey, error) {
-	for listed, err := range b.listKeys(ctx, listingQuery{prefix: key, hasVersions: true}) {
+	listed, err := b.findKey(ctx, key, key)
+	if err != nil || b.isTarget || listed.entries != nil && !listed.isAtPageBoundary {
+		return listed, err
+	}
+	stored, err := b.fetchVersionDirectory(ctx, key)
+	if err != nil || stored.entries == nil {
+		return listed, err
+	}
+	isNull := func(entry listedEntry) bool { return entry.VersionID == metadata.NullVersion }
+	if index := slices.IndexFunc(listed.entries, isNull); index >= 0 && !slices.ContainsFunc(stored.entries, isNull) {
+		stored.entries = append(stored.entries, listed.entries[index])
+	}
+	return stored, nil
+}
+
+// findKey returns the entries of key in the listing of prefix.
+func (b *bucket) findKey(ctx context.Context, prefix, key string) (listedKey, error) {
+	for listed, err := range b.listKeys(ctx, listingQuery{prefix: prefix, hasVersions: true}) {
 		if err != nil || listed.key == key {
 			return listed, err
 		}

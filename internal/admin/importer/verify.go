@@ -9,6 +9,9 @@ import (
 	"slices"
 
 	"golang.org/x/sync/errgroup"
+
+	"restripe/internal/gateway/s3/payload"
+	"restripe/internal/metadata"
 )
 
 // splitVersions separates the versions that other also has from the rest.
@@ -30,7 +33,7 @@ func splitVersions(versions, other history) (common, rest history) {
 // verifyKey compares what a client gets from each store, and does not use planKey. The order of a source's history is
 // partly inferred, so the current versions are also compared by reads that name no version.
 func (run *importer) verifyKey(ctx context.Context, pair keyPair) error {
-	source, target := pair.source, pair.target
+	source, target := pair.source.adoptCopiedDates(pair.target), pair.target
 	common, missing := splitVersions(source, target)
 	_, extra := splitVersions(target, source)
 	run.updateReport(func(report *Report) {
@@ -86,13 +89,13 @@ func (run *importer) compareVersion(ctx context.Context, listed version) error {
 	}
 	var fetched [2]attributes
 	var digests [2][]byte
-	reads, ctx := errgroup.WithContext(ctx)
+	reads, readCtx := errgroup.WithContext(ctx)
 	for index, side := range [2]*bucket{run.source, run.target} {
 		reads.Go(func() (err error) {
-			if fetched[index], err = side.fetchAttributes(ctx, listed); err != nil {
+			if fetched[index], err = side.fetchAttributes(readCtx, listed); err != nil {
 				return err
 			}
-			digests[index], err = side.hashBytes(ctx, listed, byteRange{size: listed.size}, sha256.New())
+			digests[index], err = side.hashBytes(readCtx, listed, byteRange{size: listed.size}, sha256.New())
 			return err
 		})
 	}
@@ -102,5 +105,28 @@ func (run *importer) compareVersion(ctx context.Context, listed version) error {
 	if !bytes.Equal(digests[0], digests[1]) {
 		return errDifferent.Errorf("the bytes differ")
 	}
-	return fetched[0].compareCopy(fetched[1])
+	if err := fetched[0].compareCopy(fetched[1]); err != nil {
+		return err
+	}
+	return run.compareChecksums(ctx, listed, fetched[0].checksum, fetched[1].checksum)
+}
+
+// compareChecksums accepts another checksum of the copy only if the source has none that a copy can have.
+func (run *importer) compareChecksums(ctx context.Context, listed version, source, copied metadata.Checksum) (err error) {
+	if source == copied {
+		return nil
+	}
+	var partSizes []int64
+	if source.GetType() == metadata.CompositeChecksum && listed.needsParts() {
+		if partSizes, err = run.fetchPartSizes(ctx, listed); err != nil {
+			return err
+		}
+	}
+	if !canKeepChecksum(listed, source, partSizes != nil) {
+		return nil
+	}
+	if copied.Algorithm != source.Algorithm {
+		copied.Value = ""
+	}
+	return newDifferenceError(payload.GetChecksumHeader(source.Algorithm), source.Value, copied.Value)
 }
