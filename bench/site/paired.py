@@ -15,9 +15,9 @@ from phases import CONVERSION_CAP, NO_PACKING
 
 # In the mode "bursts" the wave is paused, and bare TCP moves the same bytes.
 MODES = ("wave", "pause", "bursts")
-PERIOD_SECONDS = 12
+PERIOD_SECONDS = 15
 # The start of a period has the collection of jobs or the slow start, and is not measured.
-TRANSITION_SECONDS = 4
+TRANSITION_SECONDS = 5
 BURST_BYTE_COUNT, STEADY_CAP_SHARE = 232 << 10, 0.85
 SLOW_READ_MS = 50
 
