@@ -1,6 +1,7 @@
 package converter
 
 import (
+	"context"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -140,4 +141,32 @@ func TestStepsThatOnlySwapARecordShareTurns(t *testing.T) {
 	require.Greater(t, expected, time.Second)
 	require.Equal(t, expected, measureTurns(t, sharedTurn, turnCount*maxSharedTurnSteps))
 	require.Greater(t, measureTurns(t, sharedTurn, turnCount*maxSharedTurnSteps+1), expected)
+}
+
+func TestPauseInterruptsTheStepsThatWaitForAPacer(t *testing.T) {
+	for _, action := range []planner.Action{planner.Seal, planner.Begin} {
+		t.Run(action.String(), func(t *testing.T) {
+			state, environment := controltest.NewCappedSplit(t)
+			steps := controltest.RunStepsUntil(t, state, environment, action)
+			if len(steps) > 1 {
+				state.Volume = *steps[len(steps)-2].Next
+			}
+			step := planner.Decide(state, environment)
+			require.Equal(t, action, step.Action)
+			workers, running := newTestWorkers(), &worker{}
+			workers.running[state.ID] = running
+			stepCtx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			workers.beginStep(running, state, step, environment.Map, cancel)
+
+			environment.Map = new(*environment.Map)
+			workers.interruptStaleSteps(environment)
+			require.NoError(t, stepCtx.Err(), "a step that is still due keeps its position in the queue")
+
+			environment.Map = new(*environment.Map)
+			environment.Map.Wave.State = cluster.WavePaused
+			workers.interruptStaleSteps(environment)
+			require.ErrorIs(t, stepCtx.Err(), context.Canceled)
+		})
+	}
 }

@@ -45,6 +45,7 @@ func (workers *workerTable) beginStep(
 	defer workers.mutex.Unlock()
 	followsBegin = running.step.Action == planner.Begin && running.state.ShardCount < state.ShardCount
 	running.cancelStep, running.state, running.step, running.decidedIn = cancel, state, step, decidedIn
+	running.checkedIn = decidedIn
 	return followsBegin
 }
 
@@ -103,16 +104,25 @@ type worker struct {
 	state      volumemeta.VolumeState
 	step       planner.Step
 	decidedIn  *cluster.Map
+	// checkedIn is the latest map for which interruptStaleSteps has examined the step.
+	checkedIn *cluster.Map
 }
 
 // interruptStaleSteps cancels the steps that may be waiting for a node that has gone down. A build follows the map
-// itself once it has its leases, and is cancelled only if its operation ends.
+// itself once it has its leases, and is cancelled only if its operation ends. It also cancels the paced steps that are
+// no longer due, which would each wait for a turn to find that out.
 func (workers *workerTable) interruptStaleSteps(environment planner.Environment) {
 	clusterMap := environment.Map
 	workers.mutex.Lock()
 	defer workers.mutex.Unlock()
 	for _, running := range workers.running {
-		if running.cancelStep == nil || running.decidedIn == clusterMap {
+		if running.cancelStep == nil || running.checkedIn == clusterMap {
+			continue
+		}
+		running.checkedIn = clusterMap
+		hasPacer := isPaced(running.step, running.decidedIn) || beginsCappedBuild(running.step, running.decidedIn)
+		if hasPacer && planner.Decide(running.state, environment).Action != running.step.Action {
+			running.cancelStep()
 			continue
 		}
 		hasNodeFailed := slices.ContainsFunc(running.state.ListAllShards(), func(entry volumemeta.Shard) bool {
