@@ -46,6 +46,8 @@ type clusterOptions struct {
 	serverCount, serverCoreCount, tabletCount int
 	// bucketCount buckets with key ranges hold the objects of the gateway. 0 selects one hashed bucket.
 	bucketCount int
+	// defersOtherCohorts leaves all cohorts but the first to startOtherCohorts.
+	defersOtherCohorts bool
 }
 
 type scaleCluster struct {
@@ -131,13 +133,33 @@ func (c *scaleCluster) addServers(serverCount int) {
 	}
 }
 
-func (c *scaleCluster) startRack(rackIndex int) {
+func (c *scaleCluster) listRackNodes(rackIndex int) []config.Server {
 	nodes := make([]config.Server, c.storageNodesPerRack)
 	for index := range nodes {
 		address := fmt.Sprintf("127.%d.%d.%d:%d", 100+index/250, rackIndex, index%250+1, c.port)
 		nodes[index] = c.newNode(fmt.Sprintf("r%d-n%d", rackIndex, index), rackIndex, config.RoleStorage, address)
 		nodes[index].Cohort = formatCohortName(index % c.cohortCount)
 	}
+	return nodes
+}
+
+func isInFirstCohort(node config.Server) bool { return node.Cohort == formatCohortName(0) }
+
+// startOtherCohorts adds a second process to each rack, one after the other, so that few cores suffice.
+func (c *scaleCluster) startOtherCohorts(ctx context.Context) error {
+	for index := range c.rackCount {
+		c.racks = append(c.racks, startProcess(c.tb, 1, slices.DeleteFunc(c.listRackNodes(index), isInFirstCohort)...))
+		if err := c.waitForUpNodes(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *scaleCluster) startRack(rackIndex int) {
+	nodes := slices.DeleteFunc(c.listRackNodes(rackIndex), func(node config.Server) bool {
+		return c.defersOtherCohorts && !isInFirstCohort(node)
+	})
 	if rackIndex == 0 {
 		c.singleNode, nodes = startProcess(c.tb, 1, nodes[0]), nodes[1:]
 	}
@@ -225,10 +247,20 @@ func isUp(node cluster.Node) bool { return node.State == cluster.NodeUp }
 
 // waitUntilHealthy first waits until all nodes are up.
 func (c *scaleCluster) waitUntilHealthy(ctx context.Context, client *admin.Client) error {
-	err := c.waitForMap(ctx, func(clusterMap *cluster.Map) bool {
-		return len(clusterMap.ListNodes(isUp)) == c.rackCount*c.storageNodesPerRack+len(c.servers)
+	return errors.Join(c.waitForUpNodes(ctx), client.WaitUntilHealthy(ctx))
+}
+
+// waitForUpNodes waits for the metadata servers and the storage nodes that have been started.
+func (c *scaleCluster) waitForUpNodes(ctx context.Context) error {
+	nodeCount := 0
+	for _, started := range slices.Concat(c.servers, c.racks, []*process{c.singleNode}) {
+		nodeCount += len(started.nodes)
+	}
+	return c.waitForMap(ctx, func(clusterMap *cluster.Map) bool {
+		return len(clusterMap.ListNodes(func(node cluster.Node) bool {
+			return isUp(node) && !node.HasRole(config.RoleGateway)
+		})) == nodeCount
 	})
-	return errors.Join(err, client.WaitUntilHealthy(ctx))
 }
 
 // findNode returns the first node of p in clusterMap.

@@ -9,6 +9,8 @@ import (
 	"os"
 	"runtime/metrics"
 	"runtime/pprof"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -45,6 +47,8 @@ func (sum counters) addCounters(added counters, factor float64) {
 type counterRequest struct {
 	// ProfilePath receives a new CPU profile, unless it is empty.
 	ProfilePath string
+	// CountsWorkers asks for countWorkerStates instead, and leaves the profile running.
+	CountsWorkers bool
 }
 
 // leadershipLog is a log handler that counts changes of leader.
@@ -78,10 +82,7 @@ func serveCounters(requests *json.Decoder, output io.Writer, log *leadershipLog)
 		if err := requests.Decode(&request); err != nil {
 			return err
 		}
-		if err := restartProfile(request.ProfilePath); err != nil {
-			return err
-		}
-		values, err := readOwnCounters(log)
+		values, err := answerRequest(request, log)
 		if err != nil {
 			return err
 		}
@@ -90,6 +91,44 @@ func serveCounters(requests *json.Decoder, output io.Writer, log *leadershipLog)
 		}
 	}
 	return nil
+}
+
+func answerRequest(request counterRequest, log *leadershipLog) (counters, error) {
+	if request.CountsWorkers {
+		return countWorkerStates()
+	}
+	if err := restartProfile(request.ProfilePath); err != nil {
+		return nil, err
+	}
+	return readOwnCounters(log)
+}
+
+// workerStates has the function by which each state of a converter's worker is recognized. The first match counts.
+var workerStates = [][2]string{
+	{"(*turnQueue).waitForTurn", "budget"}, {"(*fanOutPacer).waitForTurn", "pacer"}, {"(*buildRamp).waitForTurn", "ramp"},
+	{"internal/tablet.", "commit"}, {"(*volumeBuild).", "builders"}, {"", "other-calls"},
+}
+
+// countWorkerStates returns the number of the process's workers in each of workerStates.
+func countWorkerStates() (counters, error) {
+	var profile strings.Builder
+	if err := pprof.Lookup("goroutine").WriteTo(&profile, 1); err != nil {
+		return nil, err
+	}
+	counts := counters{}
+	_, stacks, _ := strings.Cut(profile.String(), "\n")
+	for stack := range strings.SplitSeq(stacks, "\n\n") {
+		if !strings.Contains(stack, "(*Converter).runWorker") {
+			continue
+		}
+		var goroutineCount float64
+		if _, err := fmt.Sscan(stack, &goroutineCount); err != nil {
+			return nil, err
+		}
+		index := slices.IndexFunc(workerStates, func(state [2]string) bool { return strings.Contains(stack, state[0]) })
+		counts[workerStates[index][1]] += goroutineCount
+	}
+	return counts, nil
 }
 
 // restartProfile leaves closing the previous file to the garbage collector.

@@ -63,6 +63,9 @@ func runNodes(input io.Reader) error {
 	servers, ctx := errgroup.WithContext(ctx)
 	for _, node := range nodes {
 		fileSystems := server.FileSystems{Metadata: vfs.NewMem(), Shards: memfs.New()}
+		if os.Getenv(deduplicationVariable) != "" {
+			fileSystems.Shards = &deduplicatingDisk{}
+		}
 		if slices.Contains(node.Roles, config.RoleMetadata) {
 			fileSystems.Metadata = vfs.Default
 		}
