@@ -236,6 +236,10 @@ func (workers *workerTable) addWorkers(view *volumeindex.View, startWorker func(
 	for pool := range workerCounts {
 		congestions[pool] = workers.findCongestionLocked(pool, clusterMap)
 	}
+	var classLimits [qos.ClassCount]int
+	for class := range classLimits {
+		classLimits[class] = workers.shares.GetClassLimit(clusterMap, qos.Class(class))
+	}
 	for _, entry := range runnable {
 		step := entry.Step
 		if entry.AwaitsScrub() && canStartScrub(workerCounts, clusterMap) {
@@ -251,8 +255,7 @@ func (workers *workerTable) addWorkers(view *volumeindex.View, startWorker func(
 		canScrubWait := class == qos.ClassScrub && !planner.IsScrubOverdue(&entry.State.Volume, view.Environment)
 		yieldsToRepair := canScrubWait && workerCounts[workerPool{class: qos.ClassRepair}] > 0 ||
 			workers.mustYield(step)
-		workerLimit := congestions[pool].extendLimit(workers.shares.GetClassLimit(clusterMap, class),
-			&entry.State.Volume)
+		workerLimit := congestions[pool].extendLimit(classLimits[class], &entry.State.Volume)
 		if workerCounts[pool] >= workerLimit || yieldsToRepair || workers.running[id] != nil ||
 			!workers.backoffs.IsDue(id, clusterMap, class) {
 			continue
@@ -263,7 +266,7 @@ func (workers *workerTable) addWorkers(view *volumeindex.View, startWorker func(
 		if started.isSalvaging {
 			// Half of the workers remain for the volumes that a repair is certain to save.
 			salvagingCount++
-			if salvagingCount > workers.shares.GetClassLimit(clusterMap, class)/2 {
+			if salvagingCount > classLimits[class]/2 {
 				continue
 			}
 		}

@@ -51,12 +51,32 @@ type backlogReport struct {
 	Backlogs Backlogs
 }
 
-// getEqualLimit returns the workers of kind that a tablet may always run. Moves have as many as a conversion.
+// getEqualLimit returns the workers of kind that a tablet may always run.
 func (kind Kind) getEqualLimit(clusterMap *cluster.Map) int {
-	if kind == MoveWork {
-		return GetEqualWorkerLimit(clusterMap, qos.ClassConversion)
+	switch kind {
+	case Kind(qos.ClassRepair), Kind(qos.ClassConversion), MoveWork:
+		return min(max(workersPerNode*kind.countNodes(clusterMap)/clusterMap.Settings.TabletCount, 4), 64)
+	case Kind(qos.ClassScrub):
+		return 2
+	default:
+		return 16
 	}
-	return GetEqualWorkerLimit(clusterMap, qos.Class(kind))
+}
+
+// countNodes returns the number of nodes that determines the workers of kind. A wave builds only on its own cohorts,
+// where further workers would each hold a volume in conversion for longer, and end none sooner.
+func (kind Kind) countNodes(clusterMap *cluster.Map) int {
+	nodeCount := len(clusterMap.Nodes)
+	if kind != Kind(qos.ClassConversion) || !clusterMap.Wave.IsActive() {
+		return nodeCount
+	}
+	type key struct{}
+	for cohort, size := range cluster.DeriveFromMembership(clusterMap, key{}, clusterMap.CountCohortNodes) {
+		if !clusterMap.Wave.HasActiveCohort(cohort) || clusterMap.IsCohortPaused(cohort) {
+			nodeCount -= size
+		}
+	}
+	return nodeCount
 }
 
 // Shares holds one tablet's shares. It is safe for concurrent use, and its zero value has equal shares.
@@ -119,7 +139,7 @@ func (shares *Shares) GetShare(clusterMap *cluster.Map, kind Kind) float64 {
 // GetLimit returns the number of workers of kind that the tablet may run.
 func (shares *Shares) GetLimit(clusterMap *cluster.Map, kind Kind) int {
 	equalLimit := kind.getEqualLimit(clusterMap)
-	clusterLimit := min(equalLimit*clusterMap.Settings.TabletCount, workersPerNode*len(clusterMap.Nodes))
+	clusterLimit := min(equalLimit*clusterMap.Settings.TabletCount, workersPerNode*kind.countNodes(clusterMap))
 	return min(max(equalLimit, int(shares.GetShare(clusterMap, kind)*float64(clusterLimit))), MaxWorkerLimit)
 }
 
@@ -219,12 +239,5 @@ func (table *BacklogTable) RecordReport(_ context.Context, report backlogReport)
 // GetEqualWorkerLimit returns the number of volumes on which class works at once in one tablet. The nodes queue the
 // jobs of builds, so the limit only has to give each node several volumes to choose from.
 func GetEqualWorkerLimit(clusterMap *cluster.Map, class qos.Class) int {
-	switch class {
-	case qos.ClassRepair, qos.ClassConversion:
-		return min(max(2*len(clusterMap.Nodes)/clusterMap.Settings.TabletCount, 4), 64)
-	case qos.ClassScrub:
-		return 2
-	default:
-		return 16
-	}
+	return Kind(class).getEqualLimit(clusterMap)
 }

@@ -10,7 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/base/qos"
+	"restripe/internal/cluster"
 	"restripe/internal/control/controltest"
+	"restripe/internal/erasure"
 	"restripe/internal/storage/build"
 	"restripe/internal/tablet"
 )
@@ -48,6 +50,28 @@ func TestNodesOfOneLinkDivideItsBatches(t *testing.T) {
 		require.Equal(t, test.expectedBlocks, batchBlocks, "%+v", test)
 		require.Equal(t, test.expectedCount, batchCount, "%+v", test)
 	}
+}
+
+func TestWaveHasWorkersForItsOwnCohorts(t *testing.T) {
+	// Each of the 3 cohorts has 1,320 nodes.
+	clusterMap, profile := controltest.NewMap(3960), erasure.Profile{DataCount: 6, ParityCount: 3}
+	clusterMap.Settings.TabletCount = 132
+	var shares Shares
+	getLimits := func() []int {
+		return []int{
+			shares.GetClassLimit(clusterMap, qos.ClassConversion), shares.GetClassLimit(clusterMap, qos.ClassRepair),
+			shares.GetLimit(clusterMap, MoveWork),
+		}
+	}
+	require.Equal(t, []int{60, 60, 60}, getLimits(), "without a wave")
+	clusterMap.Wave = cluster.Wave{State: cluster.WaveRunning, Targets: map[string]erasure.Profile{"0": profile}}
+	require.Equal(t, []int{20, 60, 60}, getLimits(), "with one cohort")
+	clusterMap.Wave.Targets["1"] = profile
+	require.Equal(t, []int{40, 60, 60}, getLimits(), "with two cohorts")
+	clusterMap.Pause.Exceptions = []string{"1"}
+	require.Equal(t, []int{20, 60, 60}, getLimits(), "with one of two cohorts paused")
+	shares.fractions[qos.ClassConversion] = 0.05
+	require.Equal(t, []int{132, 60, 60}, getLimits(), "with 5% of the backlog")
 }
 
 func TestWorkersFollowTheBacklogs(t *testing.T) {
