@@ -186,6 +186,22 @@ func (budget *ControlBudget) RunComputation(ctx context.Context, count int, comp
 	return ctx.Err()
 }
 
+// RunPlan is RunComputation for work that only a command waits for. It leaves its slot after each computationSlice, so
+// that other computations wait no longer than that for it.
+func (budget *ControlBudget) RunPlan(ctx context.Context, count int, compute func(index int)) error {
+	for index := 0; index < count; {
+		err := budget.RunComputation(ctx, 1, func(int) {
+			for startedAt := time.Now(); index < count && time.Since(startedAt) < computationSlice; index++ {
+				compute(index)
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 type controlBudgetKey struct{}
 
 // WithControlBudget returns a context in which WaitForScanTurn uses budget.

@@ -172,3 +172,25 @@ func TestComputationsUseHalfOfTheCores(t *testing.T) {
 		require.EqualValues(t, 2, callCount.Load())
 	})
 }
+
+func TestPlanLeavesItsSlotToAComputationAndEndsWithItsContext(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget := NewControlBudget(1, constantDelay(0))
+		ctx, cancel := context.WithCancel(t.Context())
+		var plannedCount atomic.Int64
+		errs := make(chan error)
+		go func() {
+			errs <- budget.RunPlan(ctx, 1000, func(int) {
+				plannedCount.Add(1)
+				time.Sleep(computationSlice)
+			})
+		}()
+		synctest.Wait()
+		require.NoError(t, budget.RunComputation(t.Context(), 10, func(int) { time.Sleep(computationSlice) }))
+		synctest.Wait()
+		require.EqualValues(t, 2, plannedCount.Load(), "one slice before the computation, and one after it")
+		cancel()
+		require.ErrorIs(t, <-errs, context.Canceled)
+		require.EqualValues(t, 2, plannedCount.Load())
+	})
+}

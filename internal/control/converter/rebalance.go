@@ -73,7 +73,7 @@ func (converter *Converter) PlanRebalance(
 	maxBeginCount := min(request.MaxBeginCount,
 		converter.Shares.GetClassLimit(environment.Map, qos.ClassRepair)-movingCount)
 	var runners []*stepRunner
-	visitErr := converter.Index.VisitEntries(entries, func(entry *volumeindex.Entry) {
+	visitErr := converter.Index.VisitEntries(ctx, entries, func(entry *volumeindex.Entry) {
 		if !isDryRun && len(runners) >= maxBeginCount {
 			return
 		}

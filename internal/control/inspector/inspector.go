@@ -126,7 +126,7 @@ func (inspector *Inspector) GetSummary(
 		return summary, err
 	}
 	if request.Preview != nil {
-		clusterMap = new(*clusterMap)
+		clusterMap = clusterMap.WithDerivedValues()
 		clusterMap.Config = *request.Preview
 	}
 	if err := allocator.WaitForAllocations(ctx, inspector.Leader); err != nil {
@@ -139,14 +139,21 @@ func (inspector *Inspector) GetSummary(
 		summary.Converted, err = volumemeta.GetConvertedTotals(reader, clusterMap.Wave.ID)
 		return cmp.Or(err, inspector.Compactor.ReadSummary(reader, &summary.Packing))
 	}
+	var affectedEntries []*volumeindex.Entry
 	err = inspector.Index.UseView(ctx, readTotals, func(view *volumeindex.View) {
 		summary.ConvertingCounts = inspector.Converter.CountConvertingVolumes(view, clusterMap)
 		summary.Collection.AddBacklog(view.GetCollectionBacklog(request.CollectionEpoch))
-		view.AddVolumes(&summary, inspector.Index.GetEnvironment(clusterMap), request.Preview != nil)
+		affectedEntries = view.AddVolumes(&summary, clusterMap, request.Preview != nil)
 		if len(request.UpNodes) > 0 {
 			summary.LogicalBytesUnreachable = view.SumUnreachableBytes(request.UpNodes)
 		}
 	})
+	if err == nil && request.Preview != nil {
+		environment := inspector.Index.GetEnvironment(clusterMap)
+		err = inspector.Index.VisitEntries(ctx, affectedEntries, func(entry *volumeindex.Entry) {
+			entry.AddPreview(&summary, environment)
+		})
+	}
 	if inspector.Deletions.HasPendingDeletions() {
 		summary.CleanupCount = 1
 	} else {

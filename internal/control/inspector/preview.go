@@ -62,11 +62,11 @@ func (inspector *Inspector) PreviewNodes(
 	clusterMap := inspector.Cluster.GetMap()
 	preview := reporting.NewPreview()
 	draining := inspector.Index.GetEnvironment(clusterMap.PreviewNodes(request.Nodes,
-		cluster.NewDrainChange(request.AllowsOtherCohorts)))
+		cluster.NewDrainChange(request.AllowsOtherCohorts)).WithDerivedValues())
 	for id, byteCount := range request.TakenBytes {
 		subtractFreeBytes(draining.Map, id, byteCount)
 	}
-	visitErr := inspector.Index.VisitEntries(entries, func(entry *volumeindex.Entry) {
+	visitErr := inspector.Index.VisitEntries(ctx, entries, func(entry *volumeindex.Entry) {
 		if !entry.State.IsSealed {
 			preview.OpenCount++
 		}

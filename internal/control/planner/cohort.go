@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"restripe/internal/base/qos"
+	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata/volumemeta"
@@ -36,15 +37,25 @@ func (p *placer) placeInOneCohort(
 func (p *placer) drawCohortSlots(
 	isKept, isCandidate func(placement.Node) bool,
 ) (slots []placement.Node, isPlaced bool) {
-	request := p.newPlacementRequest(qos.ClassConversion, p.Profile, p.listSlots())
+	kept := p.listSlots()
+	for slot, node := range kept {
+		if !isKept(node) || slices.Contains(kept[:slot], node) {
+			kept[slot] = placement.Node{}
+		}
+	}
+	if placement.SpansCohorts(slices.DeleteFunc(slices.Clone(kept), func(node placement.Node) bool { return node.ID == 0 })) {
+		return nil, false
+	}
+	slots, isPlaced = p.drawEmptySlots(qos.ClassConversion, p.Profile, kept, func(id uint64) bool {
+		return isCandidate(p.Map.Nodes[topology.NodeID(id)].GetPlacementNode())
+	})
+	if isPlaced && p.isValidCohortPlacement(slots) {
+		return slots, true
+	}
+	request := p.newPlacementRequest(qos.ClassConversion, p.Profile, kept)
 	request.Candidates = slices.DeleteFunc(request.Candidates, func(node placement.Node) bool {
 		return !isCandidate(node)
 	})
-	for slot, node := range request.Current {
-		if !isKept(node) || slices.Contains(request.Current[:slot], node) {
-			request.Current[slot] = placement.Node{}
-		}
-	}
 	slots, err := placement.PlaceSlots(request)
 	if err != nil || !p.isValidCohortPlacement(slots) {
 		return nil, false
@@ -93,8 +104,8 @@ func resolveSharedDrain(view *volumeView, shared []placement.Node) ([]placement.
 		drainedCohorts[view.Map.Nodes[entry.Node].Cohort] = true
 	}
 	// The drain that has made a cohort too small speaks for the earlier drains of that cohort too.
-	for _, node := range view.Map.Nodes {
-		allowsOtherCohorts = allowsOtherCohorts || node.Intent.AllowsOtherCohorts && drainedCohorts[node.Cohort]
+	for cohort := range drainedCohorts {
+		allowsOtherCohorts = allowsOtherCohorts || mayLeaveCohort(view.Map, cohort)
 	}
 	if allowsOtherCohorts {
 		isInOtherCohort := func(node placement.Node) bool { return !drainedCohorts[node.Cohort] }
@@ -106,6 +117,19 @@ func resolveSharedDrain(view *volumeView, shared []placement.Node) ([]placement.
 			view.Map.GetCohortSize(cohort))
 	}
 	return shared, nil
+}
+
+// mayLeaveCohort reports whether the drain of any node of cohort allows other cohorts.
+func mayLeaveCohort(clusterMap *cluster.Map, cohort string) bool {
+	type key string
+	return cluster.DeriveFromMembership(clusterMap, key(cohort), func() bool {
+		for _, node := range clusterMap.Nodes {
+			if node.Intent.AllowsOtherCohorts && node.Cohort == cohort {
+				return true
+			}
+		}
+		return false
+	})
 }
 
 // entersStricterCohort reports whether next is below the policy of a cohort in which the volume has had no slot.

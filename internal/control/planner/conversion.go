@@ -56,7 +56,9 @@ func decideConversion(view *volumeView) Step {
 	slots := view.resizeSlots(view.listSlots(), target)
 	if target.ParityCount > view.Profile.ParityCount {
 		// After a failure the added slots stay empty, and Relocate fills them.
-		if placed, err := placement.PlaceSlots(conversionPlacer.newPlacementRequest(qos.ClassConversion, target,
+		if drawn, isDrawn := conversionPlacer.drawVacatedSlots(qos.ClassConversion, target, nil); isDrawn {
+			slots = drawn
+		} else if placed, err := placement.PlaceSlots(conversionPlacer.newPlacementRequest(qos.ClassConversion, target,
 			slots)); err == nil {
 			slots = placed
 		}

@@ -165,25 +165,36 @@ func (p *placer) placeVacatedSlots(class qos.Class, profile erasure.Profile, vac
 // drawVacatedSlots is placeVacatedSlots without a visit to all nodes. It fails unless the volume's cohort has nodes in
 // service that violate no placement rule, and that have room for any slot.
 func (p *placer) drawVacatedSlots(class qos.Class, profile erasure.Profile, vacated []int) ([]placement.Node, bool) {
-	if p.placedSlotBytes != 0 {
-		return nil, false
-	}
 	slots, isVacated := p.resizeSlots(p.listSlots(), profile), map[uint64]bool{}
 	for _, slot := range vacated {
 		isVacated[slots[slot].ID] = true
 		slots[slot] = placement.Node{}
 	}
+	return p.drawEmptySlots(class, profile, slots, func(id uint64) bool { return !isVacated[id] })
+}
+
+// drawEmptySlots fills slots with the nodes for which isAllowed holds, in the cohort that has most of the other slots.
+// If there are none, it draws a cohort.
+func (p *placer) drawEmptySlots(
+	class qos.Class, profile erasure.Profile, slots []placement.Node, isAllowed func(id uint64) bool,
+) ([]placement.Node, bool) {
+	if p.placedSlotBytes != 0 {
+		return nil, false
+	}
 	use := shard.ClientUse
 	if class == qos.ClassRepair {
 		use = shard.RepairUse
 	}
-	cohort, _ := placement.GetMostCommonCohort(slots)
-	isCandidate := p.newCandidateFilter(class, profile)
-	return p.Map.GetPlacementPool(use).FillSlots(placement.Draw{
-		DataSlots: p.Code.DataSlots, Profile: profile, Cohort: cohort,
-		Random:      rand.New(rand.NewPCG(uint64(p.ID), p.Version)),
-		IsCandidate: func(id uint64) bool { return !isVacated[id] && isCandidate(id) },
-	}, slots)
+	pool, isCandidate := p.Map.GetPlacementPool(use), p.newCandidateFilter(class, profile)
+	draw := placement.Draw{
+		DataSlots: p.Code.DataSlots, Profile: profile, Random: rand.New(rand.NewPCG(uint64(p.ID), p.Version)),
+		IsCandidate: func(id uint64) bool { return isAllowed(id) && isCandidate(id) },
+	}
+	var hasCohort bool
+	if draw.Cohort, hasCohort = placement.GetMostCommonCohort(slots); !hasCohort {
+		draw.Cohort = pool.DrawCohort(draw.IsCandidate, draw.Random)
+	}
+	return pool.FillSlots(draw, slots)
 }
 
 // aliasRepeatedNodes gives each repetition of a node in request.Current an ID of its own, and offers that node no

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync"
 
 	"restripe/internal/base/qos"
 	"restripe/internal/base/topology"
@@ -59,16 +60,22 @@ type Rebalancer struct {
 	// ChangedLoads is the part of Balance that the planned moves have changed.
 	ChangedLoads Balance
 	environment  Environment
-	// targets are the nodes that were below their target at the start, the emptiest first.
-	targets []topology.NodeID
+	// targets has, for each cohort, the nodes that were below their target at the start, the emptiest first.
+	targets map[string][]*placement.Node
 }
 
 // NewRebalancer returns a planner that adds its moves to balance.
 func NewRebalancer(environment Environment, balance Balance) *Rebalancer {
-	targets := slices.DeleteFunc(slices.Collect(maps.Keys(balance)), func(id topology.NodeID) bool {
-		return balance[id].getSurplus() >= 0
+	ids := slices.DeleteFunc(slices.Collect(maps.Keys(balance)), func(id topology.NodeID) bool {
+		_, exists := environment.Map.Nodes[id]
+		return !exists || balance[id].getSurplus() >= 0
 	})
-	slices.SortFunc(targets, balance.compareSurpluses)
+	slices.SortFunc(ids, balance.compareSurpluses)
+	targets := map[string][]*placement.Node{}
+	for _, id := range ids {
+		node := environment.Map.Nodes[id].GetPlacementNode()
+		targets[node.Cohort] = append(targets[node.Cohort], &node)
+	}
 	return &Rebalancer{balance, Balance{}, environment, targets}
 }
 
@@ -78,13 +85,19 @@ func (rebalancer *Rebalancer) addBytes(id topology.NodeID, byteCount int64) {
 	if !isIncluded {
 		return
 	}
-	index, isTarget := slices.BinarySearchFunc(rebalancer.targets, id, rebalancer.compareSurpluses)
+	targets := rebalancer.targets[rebalancer.environment.Map.Nodes[id].Cohort]
+	compareTarget := func(target *placement.Node, id topology.NodeID) int {
+		return rebalancer.compareSurpluses(topology.NodeID(target.ID), id)
+	}
+	index, isTarget := slices.BinarySearchFunc(targets, id, compareTarget)
 	load.StoredBytes += byteCount
 	rebalancer.Balance[id], rebalancer.ChangedLoads[id] = load, load
 	if isTarget {
-		others := slices.Delete(rebalancer.targets, index, index+1)
-		index, _ = slices.BinarySearchFunc(others, id, rebalancer.compareSurpluses)
-		rebalancer.targets = slices.Insert(others, index, id)
+		target := targets[index]
+		others := slices.Delete(targets, index, index+1)
+		index, _ = slices.BinarySearchFunc(others, id, compareTarget)
+		copy(targets[index+1:], others[index:])
+		targets[index] = target
 	}
 }
 
@@ -114,9 +127,10 @@ func (rebalancer *Rebalancer) PlanMove(state volumemeta.VolumeState) (step Step,
 			moveSlot(slot, topology.NodeID(node.ID))
 		}
 	} else {
+		weakensRackSpread := newRackSpreadCheck(view)
 		for _, slot := range slices.SortedFunc(maps.Keys(slotBytes),
 			func(a, b int) int { return cmp.Or(rebalancer.compareSurpluses(nodes[b], nodes[a]), a-b) }) {
-			moveSlot(slot, rebalancer.selectTarget(view, slots, slot, slotBytes[slot]))
+			moveSlot(slot, rebalancer.selectTarget(view, slots, slot, slotBytes[slot], weakensRackSpread))
 		}
 	}
 	if !hasMove {
@@ -137,7 +151,7 @@ func (rebalancer *Rebalancer) placeInPrimaryCohort(view *volumeView, slots []pla
 		_, isIncluded := rebalancer.Balance[topology.NodeID(node.ID)]
 		return isIncluded && isInCohort(node)
 	})
-	return placed, isPlaced && !losesMergeHostTolerance(view, placed) && !weakensRackSpread(view, placed)
+	return placed, isPlaced && !losesMergeHostTolerance(view, placed) && !newRackSpreadCheck(view)(placed)
 }
 
 // losesMergeHostTolerance reports whether a pending merge passes checkTargetPlacement on the current slots and not on
@@ -148,17 +162,26 @@ func losesMergeHostTolerance(view *volumeView, slots []placement.Node) bool {
 		checkTargetPlacement(view, target, view.listSlots()) == nil
 }
 
-// weakensRackSpread reports whether the loss of some rack would cost a stripe more chunks on slots than that of any rack
+// newRackSpreadCheck returns whether the loss of some rack would cost a stripe more chunks on slots than that of any rack
 // does now. It covers the volume's widest rows, in the present and the target profile.
-func weakensRackSpread(view *volumeView, slots []placement.Node) bool {
-	dataSlots, before, after := view.Code.DataSlots, view.listSlots(), slices.Clone(slots)
-	clear(before[view.Usage.GetMaxUsedSlots():dataSlots])
-	clear(after[view.Usage.GetMaxUsedSlots():dataSlots])
-	isWeaker := func(profile erasure.Profile) bool {
-		return placement.GetMaxRackChunkCount(dataSlots, profile, after) >
-			placement.GetMaxRackChunkCount(dataSlots, profile, before)
+func newRackSpreadCheck(view *volumeView) (weakensRackSpread func(slots []placement.Node) bool) {
+	getMaxCount := func(profile erasure.Profile, slots []placement.Node) int {
+		used := slices.Clone(slots)
+		clear(used[view.Usage.GetMaxUsedSlots():view.Code.DataSlots])
+		return placement.GetMaxRackChunkCount(view.Code.DataSlots, profile, used)
 	}
-	return isWeaker(view.Profile) || isWeaker(view.Map.GetTargetProfile(&view.Volume))
+	getLimits := sync.OnceValue(func() map[erasure.Profile]int {
+		current, target := view.listSlots(), view.Map.GetTargetProfile(&view.Volume)
+		return map[erasure.Profile]int{view.Profile: getMaxCount(view.Profile, current), target: getMaxCount(target, current)}
+	})
+	return func(slots []placement.Node) bool {
+		for profile, limit := range getLimits() {
+			if getMaxCount(profile, slots) > limit {
+				return true
+			}
+		}
+		return false
+	}
 }
 
 // beginRebalanceMove suspends a paused conversion, as a drain does. It waits for any other work on the volume.
@@ -180,28 +203,41 @@ func beginRebalanceMove(view *volumeView, slots []placement.Node) Step {
 
 // selectTarget returns the emptiest node of the same cohort that should take a slot of byteCount, or 0.
 func (rebalancer *Rebalancer) selectTarget(
-	view *volumeView, slots []placement.Node, slot int, byteCount int64,
+	view *volumeView, slots []placement.Node, slot int, byteCount int64, weakensRackSpread func([]placement.Node) bool,
 ) topology.NodeID {
 	source := rebalancer.Balance[topology.NodeID(slots[slot].ID)]
 	if source.getSurplus() <= 0 || byteCount == 0 {
 		return 0
 	}
-	for _, id := range rebalancer.targets {
+	// The checks of a placement see only the rack and the host of a node without a slot. If they refuse it on a host of
+	// its own, they refuse its whole rack.
+	var refusedRacks []string
+	var refusedHosts []*placement.Node
+	for _, target := range rebalancer.targets[slots[slot].Cohort] {
+		isOnHost := func(other placement.Node) bool { return other.Rack == target.Rack && other.Host == target.Host }
+		if slices.Contains(refusedRacks, target.Rack) ||
+			slices.ContainsFunc(refusedHosts, func(other *placement.Node) bool { return isOnHost(*other) }) {
+			continue
+		}
+		id := topology.NodeID(target.ID)
 		surplus := rebalancer.Balance[id].getSurplus()
 		if surplus >= 0 || source.getSurplus()-surplus <= max(byteCount, source.TargetBytes/balanceToleranceDivisor) {
 			break
 		}
-		node := view.Map.Nodes[id]
 		hasSlot := slices.ContainsFunc(slots, func(other placement.Node) bool { return other.ID == uint64(id) })
-		if hasSlot || node.Cohort != slots[slot].Cohort || !node.IsInService() ||
-			view.getFreeBytes(id, qos.ClassConversion) < byteCount {
+		if hasSlot || !view.Map.Nodes[id].IsInService() || view.getFreeBytes(id, qos.ClassConversion) < byteCount {
 			continue
 		}
 		moved := slices.Clone(slots)
-		moved[slot] = node.GetPlacementNode()
-		if checkMovedSlots(view, moved, view.Profile, view.Map.GetTargetProfile(&view.Volume),
-			view.getWidestProfile()) == nil && !losesMergeHostTolerance(view, moved) && !weakensRackSpread(view, moved) {
+		moved[slot] = *target
+		switch {
+		case !weakensRackSpread(moved) && !losesMergeHostTolerance(view, moved) && checkMovedSlots(view, moved,
+			view.Profile, view.Map.GetTargetProfile(&view.Volume), view.getWidestProfile()) == nil:
 			return id
+		case slices.ContainsFunc(slots, isOnHost):
+			refusedHosts = append(refusedHosts, target)
+		default:
+			refusedRacks = append(refusedRacks, target.Rack)
 		}
 	}
 	return 0

@@ -175,10 +175,13 @@ func (index *Index) RunPass(use func(*View)) error {
 	})
 }
 
-// VisitEntries calls visit within the budget. It stops early and fails if the term ends.
-func (index *Index) VisitEntries(entries []*Entry, visit func(*Entry)) error {
-	index.limiter.runBulkVisit(entries, visit)
-	return index.limiter.term.Err()
+// VisitEntries calls visit for copies of entries, as a plan of the budget, and so holds back no pass. It stops early and
+// fails if ctx or the term ends.
+func (index *Index) VisitEntries(ctx context.Context, entries []*Entry, visit func(*Entry)) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(index.limiter.term, cancel)()
+	return index.limiter.budget.RunPlan(ctx, len(entries), func(position int) { visit(entries[position]) })
 }
 
 // MarkScheduled records that the entries hold all remaining work of the collection epoch.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -121,4 +122,23 @@ func newTestIndex(nodeCount, volumeCount int) *View {
 	}
 	view.UpdateDecisions(environment, nil)
 	return view
+}
+
+func TestVisitOfEntriesEndsWithItsCallerOrItsTerm(t *testing.T) {
+	for _, endsTerm := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			term, endTerm := context.WithCancel(t.Context())
+			defer endTerm()
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			visitCount := 0
+			err := New(term, nil, nil, controltest.NewBudget()).VisitEntries(ctx, make([]*Entry, 100), func(*Entry) {
+				visitCount++
+				map[bool]func(){false: cancel, true: endTerm}[endsTerm]()
+				time.Sleep(time.Second)
+			})
+			require.ErrorIs(t, err, context.Canceled)
+			require.Equal(t, 1, visitCount)
+		})
+	}
 }

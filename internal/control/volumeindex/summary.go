@@ -16,31 +16,33 @@ import (
 	"restripe/internal/shard"
 )
 
-// AddVolumes adds every entry to summary. With isPreview, it first decides again, in environment, those that its
-// configuration can affect, and adds their demands.
-func (view *View) AddVolumes(summary *reporting.Summary, environment planner.Environment, isPreview bool) {
-	var affectedEntries []*Entry
-	clusterMap := environment.Map
+// AddVolumes adds every entry to summary. With isPreview, it instead returns copies of those that the configuration of
+// clusterMap can affect, for AddPreview.
+func (view *View) AddVolumes(
+	summary *reporting.Summary, clusterMap *cluster.Map, isPreview bool,
+) (affectedEntries []*Entry) {
 	isAffected := newConfigFilter(view.Environment.Map.Config, clusterMap)
 	for _, entry := range view.Entries {
 		if clusterMap.HasCancelledProfile(&entry.State.Volume) {
 			summary.CancelledOpenCount++
 		}
 		if isPreview && isAffected(entry) {
-			affectedEntries = append(affectedEntries, entry)
+			affectedEntries = append(affectedEntries, new(*entry))
 		} else {
 			entry.addToSummary(summary)
 		}
 	}
-	view.limiter.runBulkVisit(affectedEntries, func(entry *Entry) {
-		preview := *entry
-		preview.decideStep(environment, nil)
-		preview.addToSummary(summary)
-		summary.ForcedMoveBytes += planner.GetForcedMoveBytes(entry.State, environment)
-		summary.ForcedScrubBytes += planner.GetForcedScrubBytes(entry.State, environment)
-		summary.SpaceDemands.AddVolume(clusterMap, &entry.State)
-		summary.LinkDemands.AddVolume(clusterMap, &entry.State, preview.summary.remaining.Minimum)
-	})
+	return affectedEntries
+}
+
+// AddPreview decides the copy of an entry again in environment, and adds it and its demands to summary.
+func (entry *Entry) AddPreview(summary *reporting.Summary, environment planner.Environment) {
+	entry.decideStep(environment, nil)
+	entry.addToSummary(summary)
+	summary.ForcedMoveBytes += planner.GetForcedMoveBytes(entry.State, environment)
+	summary.ForcedScrubBytes += planner.GetForcedScrubBytes(entry.State, environment)
+	summary.SpaceDemands.AddVolume(environment.Map, &entry.State)
+	summary.LinkDemands.AddVolume(environment.Map, &entry.State, entry.summary.remaining.Minimum)
 }
 
 // SumUnreachableBytes returns Summary.LogicalBytesUnreachable under a map in which exactly upNodes are up.
