@@ -138,8 +138,11 @@ func (converter *Converter) runWorker(ctx context.Context, id shard.VolumeID, ru
 	} else {
 		converter.Index.RecordSuccess(id, idleTime)
 	}
-	converter.workers.removeWorker(id)
-	converter.Index.NoteChanges(id)
+	isPassDue := converter.workers.removeWorker(id)
+	converter.Index.MarkChanged(id)
+	if isPassDue {
+		converter.Index.RequestPass()
+	}
 }
 
 // readVolumeState asks no quorum. Only a former leader can find a stale state, and each step commits or confirms a read

@@ -27,7 +27,19 @@ type workerTable struct {
 	// stoppedBuilds holds the volumes with an unfinished build whose jobs this leader has stopped, and has submitted
 	// none since.
 	stoppedBuilds map[shard.VolumeID]bool
+	// vacancies holds the pools that the latest pass has left full, with volumes waiting.
+	vacancies map[workerPool]*poolVacancies
 }
+
+// A pass visits every volume of the tablet. In a backlog it therefore follows only the end of one worker per
+// volumesPerVacancy volumes, or of one in maxVacancyFraction of a pool. See journal/wave-of-millions.md.
+const (
+	volumesPerVacancy  = 256
+	maxVacancyFraction = 4
+)
+
+// poolVacancies counts the workers that have ended since the latest pass. The first maxCount of them request none.
+type poolVacancies struct{ count, maxCount int }
 
 func newWorkerTable(shares *workload.Shares, backoffs *volumeindex.BackoffTable) *workerTable {
 	return &workerTable{
@@ -49,10 +61,17 @@ func (workers *workerTable) beginStep(
 	return followsBegin
 }
 
-func (workers *workerTable) removeWorker(id shard.VolumeID) {
+// removeWorker reports whether a pass is due. Otherwise one follows within volumeindex.MaxPassInterval.
+func (workers *workerTable) removeWorker(id shard.VolumeID) (isPassDue bool) {
 	workers.mutex.Lock()
 	defer workers.mutex.Unlock()
+	vacancies := workers.vacancies[workers.running[id].workerPool]
 	delete(workers.running, id)
+	if vacancies == nil {
+		return true
+	}
+	vacancies.count++
+	return vacancies.count > vacancies.maxCount
 }
 
 // cancelSteps interrupts the running steps of the volumes that have a shard for which isSelected holds.
@@ -164,13 +183,18 @@ func canStartScrub(workerCounts map[workerPool]int, clusterMap *cluster.Map) boo
 		workerCounts[workerPool{class: qos.ClassScrub}] < workload.GetEqualWorkerLimit(clusterMap, qos.ClassScrub)
 }
 
-// countWorkers returns the number of volumes on which class is working.
+// countWorkers returns the number of volumes on which class is working, or will be after the next pass.
 func (workers *workerTable) countWorkers(class qos.Class) (workerCount int) {
 	workers.mutex.Lock()
 	defer workers.mutex.Unlock()
 	for _, running := range workers.running {
 		if running.class == class {
 			workerCount++
+		}
+	}
+	for pool, vacancies := range workers.vacancies {
+		if pool.class == class {
+			workerCount += vacancies.count
 		}
 	}
 	return workerCount
@@ -236,6 +260,7 @@ func (workers *workerTable) addWorkers(view *volumeindex.View, startWorker func(
 	for pool := range workerCounts {
 		congestions[pool] = workers.findCongestionLocked(pool, clusterMap)
 	}
+	workers.vacancies = map[workerPool]*poolVacancies{}
 	var classLimits [qos.ClassCount]int
 	for class := range classLimits {
 		classLimits[class] = workers.shares.GetClassLimit(clusterMap, qos.Class(class))
@@ -256,8 +281,19 @@ func (workers *workerTable) addWorkers(view *volumeindex.View, startWorker func(
 		yieldsToRepair := canScrubWait && workerCounts[workerPool{class: qos.ClassRepair}] > 0 ||
 			workers.mustYield(step)
 		workerLimit := congestions[pool].extendLimit(classLimits[class], &entry.State.Volume)
-		if workerCounts[pool] >= workerLimit || yieldsToRepair || workers.running[id] != nil ||
-			!workers.backoffs.IsDue(id, clusterMap, class) {
+		if yieldsToRepair || workers.running[id] != nil {
+			continue
+		}
+		if workerCounts[pool] >= workerLimit {
+			// The volume of any worker may be awaiting its repair.
+			if workers.vacancies[pool] == nil && !workers.shares.HasDueRepairs() {
+				workers.vacancies[pool] = &poolVacancies{
+					maxCount: min(len(view.Entries)/volumesPerVacancy, workerLimit/maxVacancyFraction),
+				}
+			}
+			continue
+		}
+		if !workers.backoffs.IsDue(id, clusterMap, class) {
 			continue
 		}
 		started := &worker{workerPool: pool, startedAt: time.Now(), requiredTurn: getTurnSize(step.Action)}

@@ -214,3 +214,39 @@ func TestMostEndangeredVolumesAreRepairedFirst(t *testing.T) {
 	}
 	require.Equal(t, []int{1, 2}, slices.Compact(tolerances))
 }
+
+// Each pass visits all volumes, so their product is the scheduler's cost.
+func TestPassesOfAWaveDoNotGrowWithItsVolumes(t *testing.T) {
+	countPasses := func(volumeCount int, change func(*cluster.Node)) (passCount int) {
+		view := newTestView(2*controltest.RackCount*controltest.CohortCount, volumeCount)
+		environment := view.Environment
+		changed := environment.Map.Nodes[view.Entries[0].State.Shards[0].Node]
+		change(&changed)
+		environment.Map = environment.Map.ApplyDelta(cluster.Delta{Version: 2, Nodes: []cluster.Node{changed}})
+		environment.Map.Settings.TabletCount = 1
+		environment.Map.Settings.DefaultProfile.DataCount = 6
+		view.UpdateDecisions(environment, nil)
+		workers := newTestWorkers()
+		var running []shard.VolumeID
+		isPassDue := true
+		for range 100 {
+			if isPassDue {
+				passCount++
+				workers.addWorkers(view, func(id shard.VolumeID, added *worker) {
+					if added.class == qos.ClassConversion {
+						running = append(running, id)
+					}
+				})
+			}
+			require.GreaterOrEqual(t, len(running), 48, "three quarters of the workers")
+			require.Equal(t, 64, workers.countWorkers(qos.ClassConversion), "the wave is not in its tail")
+			isPassDue, running = workers.removeWorker(running[0]), running[1:]
+		}
+		return passCount
+	}
+	keepNode := func(*cluster.Node) {}
+	require.Equal(t, 100, countPasses(200, keepNode))
+	require.Equal(t, 20, countPasses(1024, keepNode))
+	require.Equal(t, 10, countPasses(2304, keepNode))
+	require.Equal(t, 100, countPasses(1024, func(node *cluster.Node) { node.State = cluster.NodeLost }), "in a repair")
+}
