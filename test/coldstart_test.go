@@ -246,6 +246,30 @@ func TestColdStartWaitsForServersWhoseNamesAdditionalServersHave(t *testing.T) {
 	require.Contains(t, c.runAdminCommand("settings"), "7h")
 }
 
+// The last write is on the 4 voters of one rack, which get old disks, and on 3 others, which start last.
+func TestColdStartInThreeRacksOutlastsARackOfOldDisks(t *testing.T) {
+	c := startRoleClusterWithRacks(t, 12, 3, "1h")
+	stale := slices.DeleteFunc(slices.Clone(c.metadataNames), func(name string) bool { return c.nodes[name].Rack != "m00" })
+	intact := slices.DeleteFunc(slices.Clone(c.metadataNames), func(name string) bool { return c.nodes[name].Rack == "m00" })
+	holders, lagging := intact[:3], intact[3:]
+	c.waitForStatus("every tablet has 12 voters", func(status statusadmin.Status) bool {
+		return hasVoterCount(status, 12) && status.ColdStartTolerance == 2 && len(status.Warnings) == 0
+	})
+	c.waitUntilRootFilesList(c.metadataNames, c.metadataNames)
+	c.copyDisks(stale...)
+	c.killNodes(lagging...)
+	c.waitForStatus("the root has a leader", func(statusadmin.Status) bool { return true })
+	c.runAdminCommand("settings", "--repair-delay", "7h")
+	c.killAllNodes()
+	c.revertDisks(stale...)
+
+	c.startNodes(slices.Concat(stale, lagging, c.storageNames)...)
+	c.requireNoRootLeader(slices.Concat(stale, lagging), 5*time.Second)
+	c.startNodes(holders[0])
+	c.waitForStatus("the root has a leader", func(statusadmin.Status) bool { return true })
+	require.Contains(t, c.runAdminCommand("settings"), "7h")
+}
+
 // prepareRegressedMajority returns a stopped cluster, in which only holders have the root's last write.
 func prepareRegressedMajority(t *testing.T) (c *roleCluster, holders, others []string) {
 	c = startRoleCluster(t, 8, "1h")

@@ -48,6 +48,9 @@ func (options *HostOptions) setCallbackDefaults() {
 	if options.ListAddresses == nil {
 		options.ListAddresses = func(topology.NodeID) []string { return nil }
 	}
+	if options.GetRack == nil {
+		options.GetRack = func() string { return "" }
+	}
 	if options.GetRecordedMembership == nil {
 		options.GetRecordedMembership = func(ID) (Membership, error) { return Membership{}, nil }
 	}

@@ -3,10 +3,13 @@ package statusadmin
 import (
 	"context"
 	"fmt"
+	"maps"
 	"math"
+	"slices"
 
 	"github.com/dustin/go-humanize/english"
 
+	"restripe/internal/base/release"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/voterplan"
@@ -44,6 +47,25 @@ func getMinVoterCount(clusterMap *cluster.Map) int {
 	return voterCount
 }
 
+// hasRackAwareRecovery reports whether a recovery assumes that all disks of a rack may be old.
+func hasRackAwareRecovery(clusterMap *cluster.Map) bool {
+	return clusterMap.FormatVersion >= release.Level5
+}
+
+// getColdStartToleranceByRacks returns the least cold start tolerance that the racks of a tablet's voters allow, or
+// math.MaxInt if they impose none.
+func getColdStartToleranceByRacks(clusterMap *cluster.Map) int {
+	tolerance := math.MaxInt
+	for _, entry := range clusterMap.Tablets {
+		if !hasRackAwareRecovery(clusterMap) || entry.IsChanging() {
+			continue
+		}
+		rackSizes := slices.Collect(maps.Values(clusterMap.CountVotersByRack(entry.Members)))
+		tolerance = min(tolerance, replica.GetColdStartTolerance(len(entry.Members), rackSizes...))
+	}
+	return tolerance
+}
+
 // describeMetadataDeficit returns "" unless a fourth parity slot lets the data tolerate more faults than the metadata.
 // plannedCount is the number of voters to which the tablets can grow.
 func describeMetadataDeficit(clusterMap *cluster.Map, plannedCount int) string {
@@ -77,7 +99,7 @@ func (client *Client) DescribeMetadataDeficit(ctx context.Context) (string, erro
 // addVoterWarning asks for more metadata servers if the tablets cannot have all their voters.
 func (status *Status) addVoterWarning(clusterMap *cluster.Map) {
 	voterCount := getMinVoterCount(clusterMap)
-	status.ColdStartTolerance = tablet.GetColdStartTolerance(voterCount)
+	status.ColdStartTolerance = min(tablet.GetColdStartTolerance(voterCount), getColdStartToleranceByRacks(clusterMap))
 	status.OldMetadataDiskTolerance = replica.GetToleratedStaleCount(voterCount)
 	ample := clusterMap.PreviewNodes(cluster.ListNodeIDs(clusterMap.ListMetadataNodes()), func(node *cluster.Node) {
 		node.MetadataSpace, node.MetadataCapacityBytes = tablet.SpaceAmple, math.MaxInt64
@@ -116,14 +138,14 @@ func (status *Status) addVoterRackWarning(clusterMap *cluster.Map, memberships [
 		}
 		if !clusterMap.SurvivesRackLoss(voters) {
 			status.NotRackTolerantTabletCount++
-		} else if clusterMap.CountLargestRack(voters) > replica.GetToleratedStaleCount(len(voters)) {
+		} else if !hasRackAwareRecovery(clusterMap) &&
+			clusterMap.CountLargestRack(voters) > replica.GetToleratedStaleCount(len(voters)) {
 			exposedCount++
 		}
 	}
 	if exposedCount > 0 {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("the metadata of %s can lose writes if one rack returns "+
-			"with old disks: run %d metadata servers, with at most %d in a rack", english.Plural(exposedCount, "tablet", ""),
-			clusterMap.GetFullVoterCount(), clusterMap.GetVoterRackLimit()))
+			"with old disks: run `restripe upgrade finalize`", english.Plural(exposedCount, "tablet", "")))
 	}
 	if status.NotRackTolerantTabletCount > 0 {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("the metadata of %s would not survive the loss of a "+

@@ -8,13 +8,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/base/errkind"
-	"restripe/internal/base/knownbug"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
 	"restripe/internal/metadata"
 	"restripe/internal/tablet"
-	"restripe/internal/tablet/replica"
 )
 
 // newRackMap returns a map with one metadata server for each letter of racks, and those servers.
@@ -320,12 +318,4 @@ func TestVoterPlacementSettlesAfterRandomChanges(t *testing.T) {
 		require.Len(t, members, len(initial), "seed %d", seed)
 		require.Equal(t, intactMap.SurvivesRackLoss(initial), intactMap.SurvivesRackLoss(members), "seed %d", seed)
 	}
-}
-
-// A cold start hears 9 of 12 voters. If 4 of them have old disks, the other 5 may all have missed a write.
-func TestTabletInThreeRacksToleratesOneRackOfOldDisks(t *testing.T) {
-	clusterMap, peers := newRackMapWithAmpleSpace("aaaabbbbcccc")
-	voters := PlaceMembers(clusterMap, peers)
-	knownbug.ExpectFailure(t, "L1", knownbug.CheckMaximum("voters in one rack", clusterMap.CountLargestRack(voters),
-		replica.GetToleratedStaleCount(len(voters))))
 }

@@ -48,7 +48,10 @@ func (r *Replica) sendResponse(sender topology.NodeID, message Message) {
 	for _, peer := range r.getNewestMembership().Peers {
 		if peer.ID == message.Poller {
 			// Responder tells the requester that its own request has not arrived directly.
-			r.sendPoll(peer, Message{PollReply: message.PollReply, Raft: message.Raft, Responder: r.options.Self.ID})
+			r.sendPoll(peer, Message{
+				PollReply: message.PollReply, Raft: message.Raft, Responder: r.options.Self.ID,
+				ResponderRack: message.ResponderRack,
+			})
 		} else if peer.ID != sender && peer.ID != r.options.Self.ID {
 			relays = append(relays, peer)
 		}
@@ -63,6 +66,8 @@ func (r *Replica) routePollReply(from topology.NodeID, message Message) {
 	if message.Poller == 0 {
 		r.receivePollReply(from, message)
 	} else if _, isKnown := r.addresses[message.Poller]; isKnown {
-		r.sendMessage(message.Poller, Message{PollReply: message.PollReply, Responder: from})
+		r.sendMessage(message.Poller, Message{
+			PollReply: message.PollReply, Responder: from, ResponderRack: message.ResponderRack,
+		})
 	}
 }
