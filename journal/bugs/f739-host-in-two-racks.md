@@ -9,5 +9,7 @@
   A known node that changes its host is compared only with nodes that are up, or two stopped hosts could not exchange their addresses.
 - **Rejected.** Refusing only a declared `host` misses the files of `deploy`, which have none. Giving the host its majority's rack is a guess, and moves data without a confirmation. Writing `host` in every file of `deploy` does nothing for other files.
 - **Cost.** A cluster that simulates several racks on each of several machines must declare a `host` for each rack before it adds nodes. A new node's registration visits all nodes once.
-- **Remainder.** A running node whose `host` changes at the same address is recorded by a probe, not a registration. A contradiction that arises so gets only the warning.
+- **Remainder.** An earlier release's contradiction got only the warning, as did one with stopped nodes. So did a known node's change of `host`: the probe of its refused registration recorded it anyway.
+  From level 5 on, all running storage nodes of such a host have a [rack conflict](l09-unconfirmed-rack.md), which needs no guess at the right rack. A probe no longer records a host that would have one.
+  A host with most storage nodes is exempt, or one further machine would stop a test cluster. `status` warns of it. `TestHostInTwoRacksTakesNoWrites` shows both parts.
 - **Tests.** `TestAdmissionRefusesAHostInTwoRacks`, `TestSeedsOfAHostNeedOneRackUnlessItIsTheOnlyHost`, `TestRackIsConfirmedOnlyForAWholeHost`, `TestStatusWarnsOfTopologyThatExposesData`. Script: `host_in_two_racks_loses_data_with_one_host.py`.

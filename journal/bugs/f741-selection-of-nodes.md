@@ -7,6 +7,5 @@
 - **Fix.** A rack also selects the nodes whose files have it, for every command: a rack is drained or stopped in order to switch it off. A node must match each kind of entry.
   An entry that then selects no node is an error, so a script that relied on the union, such as `--host a --host b --rack r2` for a maintenance, fails instead of checking fewer nodes.
 - **Cost.** Such a script needs two commands, or the nodes' names.
-- **Remainder of L9.** Data is placed for the recorded rack until the confirmation, and the warning now names that risk.
-  Keeping writes off the node does not help: the merge of the narrower volumes follows the recorded racks too, and a renaming of all racks would refuse all writes. Obeying the file at once is what the confirmation exists to prevent.
+- **Remainder of L9.** Data was still placed for the recorded rack until the confirmation. See [L9](l09-unconfirmed-rack.md).
 - **Tests.** `TestRackSelectsANodeWhoseMoveIntoItIsUnconfirmed`, `TestSelectionNeedsAMatchOfEachKind`. Scripts: `maintenance_of_a_rack_ignores_unconfirmed_nodes.py`, `host_with_cohort_selects_both.py`.

@@ -1,15 +1,22 @@
-# L1: one rack of old disks can lose writes if it has 4 voters
+# L1: one rack of old disks lost writes if it had 4 voters
 
-- **Found by** a model's review of the [fixed recovery quorum](../fixed-recovery-quorum.md). It follows from the arithmetic, and was not reproduced on processes.
-- **Cause.** With 12 servers in 3 racks, a write can be on the 4 voters of one rack and 3 others. A cold start hears 9. If that rack has old disks and the 3 others are absent or last, it misses the write.
-- **Attempts.** A write is on q of n voters. Starting without any 3 and tolerating a rack of m old disks needs q > m + 3, and in 3 racks m is at least n/3. That first holds for n = 18, and a tablet has at most 16 voters.
+- **Found by** a model's review of the [fixed recovery quorum](../fixed-recovery-quorum.md), from the arithmetic. On processes, 4 old disks and 5 voters that had missed the last write elected a leader.
+- **Cause.** With 12 servers in 3 racks, a write can be on the 4 voters of one rack and 3 others. A cold start heard 9, and assumed 3 old disks.
+- **The trade-off.** A write is on q of n voters. Starting without any 3 and tolerating a rack of m old disks needs q > m + 3, and in 3 racks m is at least n/3. That first holds for n = 18, and a tablet has at most 16 voters.
+  So one of the two must yield. A first attempt kept the cold start, and added a warning.
+- **Fix.** From level 5 on, a poll reply names the rack in its sender's configuration, and a recovery discounts the largest rack that has replied if that exceeds the usual count.
+  Only a rack's replies can be stale replies, so the racks of silent voters do not matter. A rack from which half of the voters have replied is omitted: the tablet does not survive it, and a cluster in one rack must start as before.
 
 | Option | Verdict |
 |---|---|
-| A recovery that knows the racks, and waits for 10 | Safe, but a cold start without 3 servers then waits. A tablet's membership has no racks, and a rack's confirmation would have to change every membership first |
-| At most 3 voters in a rack | Safe with 9 voters, but a cold start then tolerates 1 absent server instead of 3, and an upgrade would shrink every tablet of such a cluster |
-| Commit on 8 of 12 voters (from a model-run check of this argument) | Satisfies q > m + 3 and survives a rack, but tolerates 4 failures instead of 5, and the Raft library commits only by majority. Not tried |
-| Refuse 3 racks | It locks out running clusters, which survive the loss of a rack in every other way |
+| Racks in the replies | Chosen. It holds for every placement, also after a lost rack's voters were replaced in 3 racks, and before `node confirm` |
+| Racks in the membership | A rack's confirmation would have to change every membership first |
+| Racks from the map | The root's replicas have only their own, which is as old as the disk |
+| At most 3 voters in a rack | Safe with 9 voters, but a cold start then tolerates 1 absent server, and an upgrade would shrink every tablet of such a cluster |
+| Commit on 8 of 12 voters | Tolerates 4 failures instead of 5, and the Raft library commits only by majority |
+| Refuse 3 racks | It locks out running clusters |
 
-- **Change.** Each option trades a rack of old disks against absent servers, which are far more common. So `status` now warns whenever a rack has more voters than a tablet tolerates old disks, and names the remedy, a fourth rack. It had shown only advice on cold starts.
-- **Open.** `TestTabletInThreeRacksToleratesOneRackOfOldDisks` is expected to fail. `TestStatusWarnsOfTabletThatOneRackOfOldDisksCanRollBack` shows the warning.
+- **Cost.** Nothing changes with at most 3 voters in a rack, or up to 8 voters. Racks of 4, 4 and 4 start without any 2 servers, or one of each rack; those of 5, 5 and 2 without any 1.
+  Racks of 6 and 6 gain nothing, and also start without any 1 instead of 3, because 5 replies from each look like 5, 5 and 2. `status` reports the number. A field in a message.
+- **Tests.** `TestRackOfOldDisksAndSilentHoldersKeepTheWrite`, `TestColdStartRuleForEverySetOfSilentVoters` and, on processes, `TestColdStartInThreeRacksOutlastsARackOfOldDisks`.
+  They replace the expected failure `TestTabletInThreeRacksToleratesOneRackOfOldDisks`, which assumed a fix in the placement. `status` warns only until the finalization.
