@@ -138,7 +138,18 @@ func unifyHostNames(nodes map[topology.NodeID]Node, level release.Level) map[str
 
 // isCountedInRack reports whether the node's rack decides where shards or voters are placed.
 func (node Node) isCountedInRack() bool {
-	return !node.State.NeedsRebuild() && (node.HasRole(config.RoleStorage) || node.HasRole(config.RoleMetadata))
+	return (!node.State.NeedsRebuild() || node.IsExcluded()) &&
+		(node.HasRole(config.RoleStorage) || node.HasRole(config.RoleMetadata))
+}
+
+// hasLoopbackHost reports whether only a loopback address defines the node's host.
+func (info NodeInfo) hasLoopbackHost() bool {
+	if info.Host != "" || info.SharesLink {
+		return false
+	}
+	host := info.GetHost()
+	address, _ := netip.ParseAddr(host)
+	return address.IsLoopback() || host == "localhost"
 }
 
 // ListHostPeers returns those of nodes with which the node of info must share its rack, because they share its host.
@@ -146,9 +157,7 @@ func (node Node) isCountedInRack() bool {
 // address makes it one.
 func ListHostPeers(nodes iter.Seq[Node], info NodeInfo) (peers []Node) {
 	host, hasOtherHost := info.GetHost(), false
-	address, _ := netip.ParseAddr(host)
-	isLoopback := address.IsLoopback() || host == "localhost"
-	if isLoopback && info.Host == "" && !info.SharesLink || !(Node{NodeInfo: info}).isCountedInRack() {
+	if info.hasLoopbackHost() || !(Node{NodeInfo: info}).isCountedInRack() {
 		return nil
 	}
 	for node := range nodes {

@@ -41,9 +41,7 @@ func TestWritesAfterARestoreSurviveTheHostToWhichANodeHasMoved(t *testing.T) {
 
 // moveToFirstRack restarts moved in the rack of the first storage node, and confirms that.
 func (c *testCluster) moveToFirstRack(moved *testNode) {
-	c.stopNodes(moved)
-	moved.settings.Rack = c.storageNodes[0].settings.Rack
-	c.startNodes(moved)
+	c.restartInFirstRack(moved)
 	c.waitUntil("the rack is confirmed", func() string {
 		if _, _, err := c.admin.ConfirmLabels(c.ctx,
 			cluster.NodeSelector{Names: []string{moved.settings.Name}}); err != nil {
@@ -51,6 +49,7 @@ func (c *testCluster) moveToFirstRack(moved *testNode) {
 		}
 		return ""
 	})
+	c.waitUntilReady([]*testNode{moved})
 }
 
 func TestWritesAfterARestoreSurviveARackThatWasConfirmedSinceTheBackup(t *testing.T) {

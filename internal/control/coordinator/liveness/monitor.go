@@ -56,6 +56,8 @@ type Monitor struct {
 	links map[link]*linkObservation
 	// excludedAt holds the nodes that count as down because of broken links, and since when.
 	excludedAt map[topology.NodeID]time.Time
+	// conflictedAt holds the start of the outage of each node that has had a rack conflict since it was up.
+	conflictedAt map[topology.NodeID]time.Time
 	// emptyNodes are the storage nodes that hold no bytes of any current layout; see updateEmptyNodes.
 	emptyNodes []topology.NodeID
 	// inheritedAt is when this term took over the outages of earlier terms. inheritedExclusions holds the durations of
@@ -298,6 +300,12 @@ func (m *Monitor) recordVerdicts(editor mapstore.Editor) {
 			continue
 		}
 		next := seen.applyEvidence(node, editor.GetRepairDelay(node))
+		if editor.HasRackConflict(next) {
+			seen = m.observeRackConflict(node)
+			next = seen.applyEvidence(recordRackConflict(node, next), editor.GetRepairDelay(node))
+		} else if next.State == cluster.NodeUp {
+			delete(m.conflictedAt, id)
+		}
 		next.OutageDuration = seen.getRecordedOutage(next, editor.Settings.RepairDelay)
 		if isSpaceDue || next.OutageDuration < node.OutageDuration || mapstore.HasStateChanged(node, next) ||
 			(node.FreeBytes == 0) != (next.FreeBytes == 0) {

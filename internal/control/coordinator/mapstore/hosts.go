@@ -27,3 +27,19 @@ func recordFormerHosts(editor Editor) {
 		}
 	}
 }
+
+// HasRackConflict reports whether node, which has answered, must count as down for one of cluster.RackConflicts.
+func (editor Editor) HasRackConflict(node cluster.Node) bool {
+	return editor.FormatVersion >= release.Level5 && node.State == cluster.NodeUp &&
+		editor.GetRackConflicts().HasNode(node)
+}
+
+// MarkRackConflict returns next, a result of ApplyInfo for recorded, with the outage of recorded continued or begun.
+func MarkRackConflict(recorded, next cluster.Node) cluster.Node {
+	next.State, next.DownReason = cluster.NodeDown, cluster.RackConflict
+	next.ReturnCount, next.OutageDuration = recorded.ReturnCount, recorded.OutageDuration
+	if recorded.State == cluster.NodeLost {
+		next.State = cluster.NodeLost
+	}
+	return next
+}

@@ -109,6 +109,9 @@ func ClaimName(editor mapstore.Editor, holders map[string]cluster.Node, info clu
 	}
 	next := mapstore.ApplyInfo(node, info)
 	next.Name = info.Name
+	if editor.HasRackConflict(next) {
+		next = mapstore.MarkRackConflict(node, next)
+	}
 	holders[info.Name] = next
 	editor.UpdateNode(node, next)
 	return nil

@@ -35,7 +35,7 @@ func checkJoinedHost(holders map[string]cluster.Node, recorded cluster.Node, rep
 	peers := cluster.ListHostPeers(maps.Values(holders), reply.Info)
 	if recorded.ID != 0 {
 		// Otherwise two stopped hosts that have exchanged their addresses would refuse each other.
-		peers = slices.DeleteFunc(peers, func(peer cluster.Node) bool { return peer.State != cluster.NodeUp })
+		peers = slices.DeleteFunc(peers, func(peer cluster.Node) bool { return !peer.IsRunning() })
 	}
 	return checkHostRack(peers, reply.Info)
 }
@@ -55,7 +55,7 @@ func checkSeedRacks(seeds []cluster.Node) error {
 // checkConfirmedRack fails if a running node of the host of confirmed has another rack in next.
 func checkConfirmedRack(next *cluster.Map, confirmed cluster.Node) error {
 	for _, peer := range cluster.ListHostPeers(maps.Values(next.Nodes), confirmed.NodeInfo) {
-		if peer.State == cluster.NodeUp && !cluster.IsSameRack(peer.Rack, confirmed.Rack) {
+		if peer.IsRunning() && !cluster.IsSameRack(peer.Rack, confirmed.Rack) {
 			return ErrHostInTwoRacks.Errorf("node %s would have the rack %s, and node %s of its host the rack %s: "+
 				"give all nodes of the host one rack, and run `restripe node confirm --host %s`",
 				confirmed.Name, confirmed.Rack, peer.Name, peer.Rack, confirmed.GetHost())

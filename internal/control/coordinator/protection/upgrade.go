@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"restripe/internal/base/errkind"
 	"restripe/internal/base/release"
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/reconfig"
@@ -69,11 +70,25 @@ func finalizeUpgrade(editor mapstore.Editor, _ metadata.Empty) error {
 		return err
 	}
 	if level > editor.GetLevels().Required {
+		if err := refuseRackConflicts(editor.Map); err != nil {
+			return err
+		}
 		next := editor.Config
 		next.RequiredLevel = level
 		editor.PutConfig(next)
 	}
 	return nil
+}
+
+// refuseRackConflicts keeps the activation of release.Level5 from marking nodes down.
+func refuseRackConflicts(clusterMap *cluster.Map) error {
+	conflicts := clusterMap.GetRackConflicts()
+	nodes := clusterMap.ListNodes(func(node cluster.Node) bool { return node.IsRunning() && conflicts.HasNode(node) })
+	if clusterMap.FormatVersion >= release.Level5 || len(nodes) == 0 {
+		return nil
+	}
+	return errkind.Conflict.Errorf("node %s would count as down, because its rack is unconfirmed or its host has "+
+		"several: follow the warnings of `restripe status` first", nodes[0].Name)
 }
 
 // activateLevel permits the formats of the required level, once every node that is up refuses the binaries without it.

@@ -10,8 +10,10 @@ import (
 	"restripe/internal/base/release"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
+	"restripe/internal/config"
 	"restripe/internal/control/coordinator/mapstore"
 	"restripe/internal/control/coordinator/roottest"
+	"restripe/internal/metadata"
 	"restripe/internal/tablet"
 )
 
@@ -78,4 +80,30 @@ func TestRefusalsAreBoundedAndEndWithTheirCause(t *testing.T) {
 		addRefusal(fmt.Sprint("n", index), release.GetInfo())
 	}
 	require.Len(t, listNames(0), maxRefusalCount)
+}
+
+func TestFinalizationIsRefusedBesideARackConflict(t *testing.T) {
+	var nodes []cluster.Node
+	for index, rack := range []string{"r0", "r1"} {
+		nodes = append(nodes, cluster.Node{State: cluster.NodeUp, NodeInfo: cluster.NodeInfo{
+			ID: topology.NodeID(index + 1), Name: "in-" + rack, Host: rack, Rack: rack,
+			Roles: []config.Role{config.RoleStorage}, Release: release.GetInfo(),
+		}})
+	}
+	nodes[1].UnconfirmedLabels = &cluster.NodeLabels{Rack: "r0"}
+	f := roottest.NewWithNodes(t, nodes...)
+	f.MustEditMap(func(editor mapstore.Editor) error {
+		next := editor.Config
+		next.FormatVersion, next.RequiredLevel = release.Level5-1, release.Level5-1
+		editor.PutConfig(next)
+		return nil
+	})
+	finalize := func(editor mapstore.Editor) error { return finalizeUpgrade(editor, metadata.Empty{}) }
+	require.ErrorContains(t, f.EditMap(t.Context(), finalize), "node in-r1 would count as down")
+	f.MustEditMap(func(editor mapstore.Editor) error {
+		nodes[1].Rack, nodes[1].UnconfirmedLabels = "r0", nil
+		editor.PutNode(nodes[1])
+		return nil
+	})
+	require.Equal(t, release.MaxLevel, f.MustEditMap(finalize).RequiredLevel)
 }
