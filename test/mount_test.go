@@ -3,6 +3,7 @@ package test
 import (
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 
@@ -29,6 +30,56 @@ func TestFormatRefusesADiskThatIsMountedOverShards(t *testing.T) {
 	c.runAdminCommand("gc", "--wait")
 	c.killNodes(name)
 	requireSuccess(t, c.newFormatOnEmptyMount(name))
+}
+
+// startFormattedNode formats and starts the stopped node name. Unless mountPoint is empty, an empty file system is
+// mounted there first.
+func (c *roleCluster) startFormattedNode(name, mountPoint string) {
+	const script = `{ [ -z "$1" ] || mount -t tmpfs none "$1"; } && "$0" format --config "$2" &&
+		exec "$0" server --config "$2"`
+	c.startNodeProcess(name, exec.Command("unshare", "--map-root-user", "--mount", "sh", "-c", script, executable,
+		mountPoint, c.getPath(name, ".yaml")))
+}
+
+// A storage node and a metadata server lose their mounts. Two others get one, over the whole directory and over the
+// shards alone, which keeps the node's ID.
+func TestFormatWithChangedMountsIsRefusedAlsoWithoutSeeds(t *testing.T) {
+	requireMountNamespaces(t)
+	c := startRoleCluster(t, 7, "1h")
+	objects := c.putObjects("early/", 1)
+	unmounted, hidden := []string{c.storageNames[0], c.metadataNames[0]}, c.storageNames[1:3]
+	for _, name := range unmounted {
+		c.moveToLimitedInodes(name)
+		c.waitUntilRegistered(name)
+		c.killNodes(name)
+		require.NoError(t, os.RemoveAll(c.getPath(name, "")))
+		waitUntil(t, "the seeds know the mount of "+name, func() bool {
+			defer func() { require.NoError(t, os.RemoveAll(c.getPath(name, ""))) }()
+			_, message, _ := captureOutput(c.newNodeCommand("format", name))
+			return strings.Contains(message, "where none is mounted now")
+		})
+	}
+
+	c.killAllNodes()
+	expectedErrors := map[string]string{}
+	for index, name := range hidden {
+		c.startFormattedNode(name, c.getPath(name, []string{"", "/shards"}[index]))
+		expectedErrors[name] = "its shards may be beneath that mount point"
+	}
+	c.startFormattedNode(unmounted[0], "")
+	expectedErrors[unmounted[0]] = "where none is mounted now"
+	require.NoError(t, os.Rename(c.getPath(unmounted[1], ".copy"), c.getPath(unmounted[1], "")))
+	c.startNodes(slices.DeleteFunc(c.listNames(), func(name string) bool { return expectedErrors[name] != "" })...)
+	for name, expected := range expectedErrors {
+		waitUntil(t, name+" is refused", func() bool { return strings.Contains(c.readLog(name), expected) })
+		require.Error(t, c.processes[name].Wait())
+		delete(c.processes, name)
+	}
+	require.NoError(t, os.RemoveAll(c.getPath(unmounted[0], "")))
+	require.NoError(t, os.Rename(c.getPath(unmounted[0], ".copy"), c.getPath(unmounted[0], "")))
+	c.startNodes(c.storageNames[:3]...)
+	c.waitUntilUp(c.storageNames...)
+	c.verifyObjects(objects)
 }
 
 func TestColdStartOutlastsLateMounts(t *testing.T) {

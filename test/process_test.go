@@ -22,6 +22,12 @@ import (
 func (c *roleCluster) startNodeProcess(name string, process *exec.Cmd) {
 	process.Env = []string{"GOMAXPROCS=2", "PATH=" + os.Getenv("PATH")}
 	process.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	if process.Stderr == nil {
+		log, err := os.Create(c.getPath(name, ".log"))
+		require.NoError(c.t, err)
+		defer log.Close()
+		process.Stderr = log
+	}
 	require.NoError(c.t, process.Start())
 	c.processes[name] = process
 	waitUntil(c.t, "node "+name+" listens", func() bool { return isListening(c.nodes[name].Address) })

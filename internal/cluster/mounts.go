@@ -5,7 +5,7 @@ import (
 	"strings"
 )
 
-// Mounts names the file systems on which a storage node keeps its files.
+// Mounts names the file systems on which a storage node or a metadata server keeps its files.
 type Mounts struct {
 	Directory string `cbor:"1,keyasint"`
 	// MountPoints are those of the node's directory, its shards and its journal. Each ends with a slash.
@@ -22,4 +22,16 @@ func (mounts Mounts) FindHidingMountPoint(current Mounts) (mountPoint string, ex
 		}
 	}
 	return "", false
+}
+
+// FindMissingMountPoint returns a mount point of mounts that is a bare directory in current.
+func (mounts Mounts) FindMissingMountPoint(current Mounts) (mountPoint string, exists bool) {
+	return current.FindHidingMountPoint(mounts)
+}
+
+// HasChanged reports whether current hides or lacks one of mounts.
+func (mounts Mounts) HasChanged(current Mounts) bool {
+	_, isHidden := mounts.FindHidingMountPoint(current)
+	_, isMissing := mounts.FindMissingMountPoint(current)
+	return isHidden || isMissing
 }

@@ -23,5 +23,7 @@ func TestFindHidingMountPoint(t *testing.T) {
 		require.Equal(t, test.expected, mountPoint, test)
 		_, isHidden := former.FindHidingMountPoint(Mounts{"/mnt/b", test.current})
 		require.False(t, isHidden)
+		mountPoint, _ = Mounts{"/mnt/a", test.current}.FindMissingMountPoint(former)
+		require.Equal(t, test.expected, mountPoint, test)
 	}
 }

@@ -23,8 +23,8 @@ const (
 	diskOpenGracePeriod = 3 * time.Second
 )
 
-// FormatDisk is nodedisk.Format on the file system of the operating system, unless this binary could not join, or
-// the empty disk hides the shards of the node.
+// FormatDisk is nodedisk.Format on the file system of the operating system, unless this binary could not join, the
+// empty disk hides the shards of the node, or it is not mounted.
 func FormatDisk(settings config.Server) (formattedPaths []string, err error) {
 	credentials, err := loadCredentials(settings)
 	if err != nil {
@@ -40,10 +40,11 @@ func FormatDisk(settings config.Server) (formattedPaths []string, err error) {
 	if err := newReleaseChecker(client, settings).checkStart(context.Background(), directory); err != nil {
 		return nil, err
 	}
-	err = membership.RefuseHiddenShards(context.Background(), client, settings, fileSystems.Mounts)
+	isChecked, err := membership.RefuseHiddenShards(context.Background(), client, settings, fileSystems.Mounts)
 	if err != nil {
 		return nil, err
 	}
+	fileSystems.HasUncheckedMounts = !isChecked
 	return nodedisk.Format(fileSystems, settings, credentials.GetClusterID())
 }
 

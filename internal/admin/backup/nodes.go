@@ -181,6 +181,9 @@ func (nodes nodeSet) excludeForeignDisks(backupMap cluster.Delta, seeds nodeSet)
 		} else if !isListed[id] {
 			err = membership.ValidateReplacement(node.Disk, holders[node.Info.Name])
 		}
+		if err == nil {
+			err = membership.ValidateUncheckedMounts(node.Disk, holders[node.Info.Name])
+		}
 		if _, isSeed := seeds[id]; isSeed && err != nil {
 			return fmt.Errorf("seed %s: %w", node.Info.Address, err)
 		}

@@ -40,6 +40,8 @@ type FileSystems struct {
 	Shards   shardstore.FileSystem
 	// Mounts is zero for simulated file systems.
 	Mounts cluster.Mounts
+	// HasUncheckedMounts tells Format that no seed has checked Mounts.
+	HasUncheckedMounts bool
 }
 
 // Disk is the locked directory of a node. It is safe for concurrent use.
@@ -134,7 +136,9 @@ func (disk *Disk) ConfirmEmptyShards(expectedBytes int64) error {
 
 // RecordRegistration stores that the root of the cluster id has admitted the node.
 func (disk *Disk) RecordRegistration(id cluster.InitializationID) error {
-	return disk.updateIdentity(func(identity *Identity) { identity.HasJoined, identity.InitializationID = true, id })
+	return disk.updateIdentity(func(identity *Identity) {
+		identity.HasJoined, identity.InitializationID, identity.HasUncheckedMounts = true, id, false
+	})
 }
 
 func (disk *Disk) updateIdentity(change func(*Identity)) error {

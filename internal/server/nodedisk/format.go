@@ -37,6 +37,7 @@ func Format(fileSystems FileSystems, settings config.Server, clusterID string) (
 		if !found.identity.HasJoined {
 			found.identity.ReplacedName = settings.Name
 		}
+		found.identity.HasUncheckedMounts = fileSystems.HasUncheckedMounts
 		return disk.saveIdentity(found.identity)
 	})
 	return formattedPaths, err

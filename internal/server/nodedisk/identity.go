@@ -32,6 +32,9 @@ type Identity struct {
 	// ReplacedName is the name whose holder Format has declared this disk to replace, or empty.
 	ReplacedName string       `json:"replaced_name,omitempty"`
 	Storage      storageState `json:"storage"`
+	// HasUncheckedMounts means that no seed has compared the mounts of the latest Format with the node's former ones.
+	// The next registration does.
+	HasUncheckedMounts bool `json:"has_unchecked_mounts,omitempty"`
 	// Owner is zero until a binary of level 5 has registered the node.
 	Owner Owner `json:"owner,omitzero"`
 }

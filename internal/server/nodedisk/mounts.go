@@ -13,14 +13,17 @@ import (
 	"restripe/internal/config"
 )
 
-// ReadMounts returns the mounts of a storage node in the file system of the operating system.
+// ReadMounts returns the mounts of a node that stores data in the file system of the operating system.
 func ReadMounts(settings config.Server) (cluster.Mounts, error) {
 	disk := &Disk{settings: settings}
-	if !disk.hasStorageRole() {
+	paths := []string{settings.Directory}
+	if disk.hasStorageRole() {
+		paths = append(paths, disk.getPath(config.ShardSubdirectory), disk.getJournalPath())
+	} else if !disk.getConfiguredOwner().HasMetadataRole {
 		return cluster.Mounts{}, nil
 	}
 	mounts := cluster.Mounts{Directory: filepath.Clean(settings.Directory)}
-	for _, path := range []string{settings.Directory, disk.getPath(config.ShardSubdirectory), disk.getJournalPath()} {
+	for _, path := range paths {
 		mountPoint, err := findMountPoint(path)
 		if err != nil {
 			return mounts, err

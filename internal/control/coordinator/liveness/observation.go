@@ -100,6 +100,8 @@ func (seen *observation) applyEvidence(node cluster.Node, repairDelay time.Durat
 		node.State, node.DownReason = cluster.NodeDown, seen.failure.Reason
 	case seen.isDown:
 		node.DownReason = seen.failure.Reason
+	case seen.reply != nil && node.Mounts.HasChanged(seen.reply.UncheckedMounts):
+		// The registration refuses this disk, so it must neither replace the recorded mounts nor be audited.
 	case seen.failedAt.IsZero() && seen.reply != nil:
 		return mapstore.ApplyInfo(node, seen.reply.Info)
 	}

@@ -109,6 +109,9 @@ type DiskIdentity struct {
 	InitializationID cluster.InitializationID `cbor:"130,keyasint,omitempty"`
 	// IsReplacement means that the disk has been formatted for the node's current name.
 	IsReplacement bool `cbor:"131,keyasint,omitempty"`
+	// UncheckedMounts are the node's mounts between a format that no seed has checked and the next registration. They
+	// matter only beside recorded mounts, which need release.Level5.
+	UncheckedMounts cluster.Mounts `cbor:"571,keyasint,omitzero"`
 }
 
 // SlowDiskCallDuration is the duration from which a call on a shard disk counts towards DiskReport.IsSlow.

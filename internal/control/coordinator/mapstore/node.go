@@ -35,7 +35,8 @@ func (editor Editor) UpdateNode(node, next cluster.Node) {
 			next.DownReason)
 	} else if next.FreeBytes == node.FreeBytes && next.RepairFreeBytes == node.RepairFreeBytes &&
 		!hasMetadataSpaceChanged(node.NodeInfo, next.NodeInfo) &&
-		next.OutageDuration == node.OutageDuration && next.CertificateSerial == node.CertificateSerial {
+		next.OutageDuration == node.OutageDuration && next.CertificateSerial == node.CertificateSerial &&
+		next.Mounts.Directory == node.Mounts.Directory {
 		return
 	}
 	editor.revokeFormerRoles(node, next)

@@ -52,6 +52,13 @@ func admitNode(
 		return errkind.Conflict.Errorf("this is the replaced disk of node %s, and another node has the name %q",
 			node.Name, holder.Name)
 	}
+	former := holder
+	if isKnown {
+		former = node
+	}
+	if err := ValidateUncheckedMounts(reply.DiskIdentity, former.NodeInfo); err != nil {
+		return err
+	}
 	if err := checkJoinedHost(holders, node, reply); err != nil || isKnown {
 		return err
 	}

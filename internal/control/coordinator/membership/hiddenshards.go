@@ -22,6 +22,9 @@ const GetNameHolder rpc.Method[string, NameHolder] = "coordinator.GetNameHolder"
 // ErrHiddenShards refuses the format of a disk that is mounted over the files of its node.
 const ErrHiddenShards errkind.Kind = "hidden shards"
 
+// ErrMissingMount refuses the format of a bare mount point, whose disk would later hide what the node stores there.
+const ErrMissingMount errkind.Kind = "missing mount"
+
 const (
 	// holderSeedCount exceeds the number of nodes that may be absent.
 	holderSeedCount      = 5
@@ -45,10 +48,13 @@ func (relay *registrationRelay) getNameHolder(_ context.Context, name string) (N
 }
 
 // RefuseHiddenShards fails if the node of settings has run before one of mounts existed, and the volumes still place
-// shards on it. It succeeds if no seed has a map, because a cluster that is down may need the format to start.
-func RefuseHiddenShards(ctx context.Context, client *rpc.Client, settings config.Server, mounts cluster.Mounts) error {
+// shards on it. It also fails if that node has had a mount that is missing. A cluster that is down may need the format
+// to start, so if no seed has a map, it leaves both checks to ValidateUncheckedMounts.
+func RefuseHiddenShards(
+	ctx context.Context, client *rpc.Client, settings config.Server, mounts cluster.Mounts,
+) (isChecked bool, err error) {
 	if len(mounts.MountPoints) == 0 || client.GetCredentials().GetLevels().Active < release.Level5 {
-		return nil
+		return false, nil
 	}
 	seeds := liveness.RankSeeds(settings.Address, settings.Seeds)
 	for _, address := range seeds[:min(len(seeds), holderSeedCount)] {
@@ -59,12 +65,38 @@ func RefuseHiddenShards(ctx context.Context, client *rpc.Client, settings config
 		if err != nil {
 			continue
 		}
-		if mountPoint, isHidden := holder.Mounts.FindHidingMountPoint(mounts); isHidden {
-			return refuseExpectedShards(ctx, client, seed, holder.ID, settings.Name, mountPoint)
+		if err := refuseMissingMount(settings.Name, holder.Mounts, mounts); err != nil {
+			return true, err
 		}
+		if mountPoint, isHidden := holder.Mounts.FindHidingMountPoint(mounts); isHidden {
+			return true, refuseExpectedShards(ctx, client, seed, holder.ID, settings.Name, mountPoint)
+		}
+		return true, nil
+	}
+	return false, nil
+}
+
+// ValidateUncheckedMounts is RefuseHiddenShards at the admission of a disk whose format no seed has checked. former is
+// the record that the disk continues or replaces. It counts no shards, which would delay the other registrations.
+func ValidateUncheckedMounts(disk liveness.DiskIdentity, former cluster.NodeInfo) error {
+	if err := refuseMissingMount(former.Name, former.Mounts, disk.UncheckedMounts); err != nil {
+		return fmt.Errorf("%w; first delete the files that `restripe format` has created there", err)
+	}
+	mountPoint, isHidden := former.Mounts.FindHidingMountPoint(disk.UncheckedMounts)
+	if !isHidden || !former.HasRole(config.RoleStorage) {
 		return nil
 	}
-	return nil
+	return ErrHiddenShards.Errorf("node %s has run while nothing was mounted at %s, so its shards may be beneath that "+
+		"mount point: empty the formatted disk, and repeat `restripe format` while the cluster runs", former.Name, mountPoint)
+}
+
+func refuseMissingMount(name string, former, current cluster.Mounts) error {
+	mountPoint, isMissing := former.FindMissingMountPoint(current)
+	if !isMissing {
+		return nil
+	}
+	return ErrMissingMount.Errorf("node %s has run with a disk at %s, where none is mounted now: mount its disk or a new "+
+		"one, or give the node a new name or directory", name, mountPoint)
 }
 
 func refuseExpectedShards(
