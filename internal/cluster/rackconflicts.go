@@ -76,3 +76,8 @@ func (conflicts RackConflicts) HasNode(node Node) bool {
 	return node.HasRole(config.RoleStorage) &&
 		(conflicts.joinsOtherRack(node) || conflicts.byHost.hasOtherRack(node.GetHost(), node.Rack))
 }
+
+// IsUpOrInRackConflict reports whether the node answers all calls, although it may count as down.
+func (node Node) IsUpOrInRackConflict() bool {
+	return node.State == NodeUp || node.IsExcluded() && node.DownReason == RackConflict
+}

@@ -17,7 +17,5 @@
 
 - **Tests.** `TestFormatRefusesADiskThatIsMountedOverShards`, `TestFindHidingMountPoint`.
 - **Cost.** A field of the node's record and one call, at level 5. `format` takes up to 2 s longer for each of up to 5 seeds that hang. A host that was reinstalled with a mount where it had none waits for its rebuild, or takes new names.
-- **What remains.** The new node still stores its shards on the parent file system until the mount. They are intact there, and serve reads. `format` cannot check while no seed has a map.
-  A `format` of the bare mount point of a disk that used to be mounted (L4) is still accepted, and makes an old disk.
-- **Independent test.** `format_hides_shards_without_seeds.py` showed that a trailing slash in `directory` skipped the check, which is fixed, and that a stopped cluster does, which is open.
-  Refusing every format without a seed would block the documented replacement of disks before a restore or a cold start.
+- **What remains.** The new node still stores its shards on the parent file system until the mount. They are intact there, and serve reads.
+- **Independent test.** `format_hides_shards_without_seeds.py` showed that a trailing slash in `directory` skipped the check, and that a stopped cluster did. Both are fixed, the latter with [L4](l04-format-of-a-bare-mount-point.md).

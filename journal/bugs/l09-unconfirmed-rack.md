@@ -5,6 +5,7 @@
 - **Cause.** The record and the file disagree, and either may be the mistake. The placement trusted the record.
 - **Fix.** From level 5 on, the node counts as down, with the reason `rack conflict`. That is safe under both racks, and uses the state of a node with a broken link: its volumes are sealed, conversions and `wait healthy` wait,
   reads and repairs use it as a last resort, and its shards are rebuilt after the repair delay. The registration records the state together with the labels, so the node is never up with them.
+  It still gets its protection record, so `node confirm` returns only once a restore cannot undo it.
   Only a file that joins two recorded racks is a conflict. New names for all racks, or a division of one, keep the recorded protection, and stop nothing.
 
 | Option | Why not |

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/cluster"
+	"restripe/internal/control/coordinator/liveness"
 	"restripe/internal/control/coordinator/membership"
 	"restripe/internal/erasure"
 )
@@ -19,6 +20,15 @@ func (c *testCluster) waitForRackConflict(expected cluster.NodeState, nodes ...*
 			}
 			return ""
 		})
+	}
+}
+
+// syncServerMaps gives the gateways and the tablets' leaders the latest map.
+func (c *testCluster) syncServerMaps() {
+	for _, node := range c.metadataNodes {
+		_, err := liveness.ProbeNode.Call(c.ctx, c.client.RPC, c.getNodeRecord(node).GetPeer(),
+			liveness.ProbeRequest{MustSyncMap: true})
+		require.NoError(c.t, err)
 	}
 }
 
@@ -40,6 +50,7 @@ func TestWritesSurviveTheRackOfAnUnconfirmedNode(t *testing.T) {
 	c.putObjects("earlier/", []int64{rowSize})
 	moved := c.storageNodes[1]
 	c.restartInFirstRack(moved)
+	c.syncServerMaps()
 	objects := c.putObjects("later/", []int64{rowSize})
 	rackNodes := c.listRackNodes(moved.settings.Rack)
 	require.Len(t, rackNodes, 4)
@@ -102,6 +113,7 @@ func TestHostInTwoRacksTakesNoWrites(t *testing.T) {
 	c.startNodes(second)
 	first.startServer()
 	c.waitForRackConflict(cluster.NodeDown, first, second)
+	c.syncServerMaps()
 	_, holders := c.locateRowHolders(c.putObjects("later/", []int64{rowSize})[0])
 	require.NotContains(t, holders, first)
 	require.NotContains(t, holders, second)

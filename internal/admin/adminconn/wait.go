@@ -119,7 +119,7 @@ func describePendingRecords(clusterMap *cluster.Map, pendingIDs, requiredIDs []t
 	pendingCount := 0
 	for _, id := range pendingIDs {
 		node := clusterMap.Nodes[id]
-		if node.State == cluster.NodeUp && slices.Contains(requiredIDs, id) {
+		if node.IsUpOrInRackConflict() && slices.Contains(requiredIDs, id) {
 			return fmt.Sprintf("node %s has yet to store its rack and cohort", node.Name)
 		}
 		if isCounted(node) {

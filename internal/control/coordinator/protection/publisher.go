@@ -140,7 +140,8 @@ type protectionResult struct {
 func (publisher *Publisher) listPendingNodes(clusterMap *cluster.Map) []cluster.Node {
 	return clusterMap.ListNodes(func(node cluster.Node) bool {
 		receipt, _ := publisher.receipts.Load(node.ID)
-		return !node.State.NeedsRebuild() && receipt != newProtectionReceipt(clusterMap, node.ID)
+		isExpected := !node.State.NeedsRebuild() || node.IsUpOrInRackConflict()
+		return isExpected && receipt != newProtectionReceipt(clusterMap, node.ID)
 	})
 }
 
@@ -156,7 +157,7 @@ func (publisher *Publisher) publishRecords(
 	publisher.attempts = map[topology.NodeID]protectionAttempt{}
 	groups := map[topology.Peer][]cluster.Node{}
 	for _, node := range publisher.listPendingNodes(clusterMap) {
-		if node.State != cluster.NodeUp {
+		if !node.IsUpOrInRackConflict() {
 			continue
 		}
 		delegate, _ := delegates.SelectDelegates(node)
