@@ -65,8 +65,7 @@ func updateUnifiedHosts(previous, next *Map, delta Delta) {
 		recorded := previous.Nodes[node.ID]
 		return recorded.Host != node.Host || recorded.Address != node.Address || recorded.FormerHost != node.FormerHost ||
 			!slices.Equal(recorded.Roles, node.Roles) ||
-			recorded.Machine != node.Machine || (recorded.State == NodeReplaced) != (node.State == NodeReplaced) ||
-			(recorded.State == NodeLost) != (node.State == NodeLost)
+			recorded.Machine != node.Machine || recorded.State != node.State
 	}
 	setUnifiedHost := func(id topology.NodeID, host string) {
 		if node := nodes[id]; node.unifiedHost != host {
@@ -80,17 +79,65 @@ func updateUnifiedHosts(previous, next *Map, delta Delta) {
 		}
 		return
 	}
-	unifiedHosts := unifyHostNames(nodes, next.FormatVersion)
+	machines := indexMachines(nodes, next.FormatVersion)
+	unifiedHosts := unifyHostNames(nodes, next.FormatVersion, machines)
 	for id, node := range nodes {
-		setUnifiedHost(id, unifiedHosts[node.GetHost()])
+		host := unifiedHosts[node.GetHost()]
+		if currentName := machines.findCurrentName(node); currentName != "" {
+			host = cmp.Or(unifiedHosts[currentName], currentName)
+		}
+		setUnifiedHost(id, host)
 	}
+}
+
+// machineIndex has the host names of the storage nodes of each machine.
+type machineIndex struct {
+	// runningNames are those of the running nodes, and allNames also those of the others.
+	runningNames, allNames map[clock.MachineID][]string
+}
+
+// indexMachines returns an empty index before release.Level5, and if all running storage nodes share one machine, as
+// the containers of a test cluster do. No placement survives the loss of that machine.
+func indexMachines(nodes map[topology.NodeID]Node, level release.Level) machineIndex {
+	index := machineIndex{map[clock.MachineID][]string{}, map[clock.MachineID][]string{}}
+	addName := func(names map[clock.MachineID][]string, node Node) {
+		if host := node.GetHost(); !slices.Contains(names[node.Machine], host) {
+			names[node.Machine] = append(names[node.Machine], host)
+		}
+	}
+	for _, node := range nodes {
+		if node.Machine != 0 && node.HasRole(config.RoleStorage) && node.IsRunning() {
+			addName(index.runningNames, node)
+		}
+	}
+	if level < release.Level5 || len(index.runningNames) < 2 {
+		return machineIndex{}
+	}
+	for _, node := range nodes {
+		if node.Machine != 0 && node.HasRole(config.RoleStorage) && !node.State.NeedsRebuild() &&
+			index.findCurrentName(node) == "" {
+			addName(index.allNames, node)
+		}
+	}
+	return index
+}
+
+// findCurrentName returns a name of the machine of an absent node, if that machine runs and no longer has the address
+// that defines the node's host. Another machine may have it. The result is "" for any other node.
+func (index machineIndex) findCurrentName(node Node) string {
+	names := index.runningNames[node.Machine]
+	if node.Host != "" || node.IsRunning() || len(names) == 0 || slices.Contains(names, node.GetHost()) {
+		return ""
+	}
+	return slices.Min(names)
 }
 
 // unifyHostNames maps all names of each host that has several to the least of them. A node's host and its FormerHost
 // are one host while another node on the same machine still has the former name. From level 5 on, so are a declared host
 // and its address, while a storage node on that machine and address declares none. Other roles do not count, because a
-// test cluster declares several hosts on one address for its storage nodes only.
-func unifyHostNames(nodes map[topology.NodeID]Node, level release.Level) map[string]string {
+// test cluster declares several hosts on one address for its storage nodes only. Such a node also joins all names of its
+// machine in machines.
+func unifyHostNames(nodes map[topology.NodeID]Node, level release.Level, machines machineIndex) map[string]string {
 	type machineHost struct {
 		machine clock.MachineID
 		host    string
@@ -117,16 +164,20 @@ func unifyHostNames(nodes map[topology.NodeID]Node, level release.Level) map[str
 	for _, node := range nodes {
 		// The name of a lost node may have passed to another machine.
 		isOtherMachine := func(machine clock.MachineID) bool { return machine != node.Machine }
-		if node.State == NodeReplaced || node.State == NodeLost && slices.ContainsFunc(hostMachines[node.GetHost()], isOtherMachine) {
+		if node.State == NodeReplaced || machines.findCurrentName(node) != "" ||
+			node.State == NodeLost && slices.ContainsFunc(hostMachines[node.GetHost()], isOtherMachine) {
 			continue
 		}
 		key := machineHost{node.Machine, node.GetHost()}
 		otherNames := newHosts[key]
 		if node.Host == "" && node.HasRole(config.RoleStorage) {
-			otherNames = slices.Concat(otherNames, declaredHosts[key])
+			otherNames = slices.Concat(otherNames, declaredHosts[key], machines.allNames[node.Machine])
 		}
 		for _, newHost := range otherNames {
 			first, second := cmp.Or(unified[newHost], newHost), cmp.Or(unified[node.GetHost()], node.GetHost())
+			if first == second {
+				continue
+			}
 			unified[first], unified[second] = min(first, second), min(first, second)
 			for name, least := range unified {
 				unified[name] = unified[least]

@@ -106,8 +106,11 @@ func TestNodeOnAnotherMachineLeavesItsHost(t *testing.T) {
 	current := f.restartNode(1, 1, func(info *cluster.NodeInfo) { info.Address, info.Machine = getHostAddress(10, 1), 77 })
 	require.Equal(t, 6, countPlacementHosts(current))
 
-	// Containers on one kernel can move a node between hosts that the cluster knows.
-	require.Equal(t, 6, countPlacementHosts(f.restartNode(2, 2, setHostIndex(1))))
+	current = f.restartNode(2, 2, func(info *cluster.NodeInfo) { info.Address, info.Machine = getHostAddress(1, 2), 2 })
+	require.Equal(t, 6, countPlacementHosts(current))
+
+	// The node fails with the machine of its boot ID, and with the host of its address.
+	require.Equal(t, 5, countPlacementHosts(f.restartNode(2, 2, setHostIndex(1))))
 }
 
 func TestDeclaringAHostKeepsTheFailureDomain(t *testing.T) {
@@ -186,4 +189,40 @@ func TestMachineTakesTheAddressOfALostNode(t *testing.T) {
 	for id := topology.NodeID(5); id <= 8; id++ {
 		require.Equal(t, 5, countPlacementHosts(f.restartNode(id, id, setHostIndex(0))), "node %s", id)
 	}
+}
+
+// F1080.
+func TestMachineTakesTheAddressOfANodeThatIsDown(t *testing.T) {
+	f := newMachineFixture(t, release.Level5, wideHostProfile, 5, 4)
+	f.stopNodes(1)
+	for id := topology.NodeID(2); id <= 8; id++ {
+		hostIndex := 10
+		if id > 4 {
+			hostIndex = 0
+		}
+		require.Equal(t, 5, countPlacementHosts(f.restartNode(id, id, setHostIndex(hostIndex))), "node %s", id)
+	}
+	current := f.GetMap()
+	for id, expectedIDs := range map[topology.NodeID][]topology.NodeID{2: {1, 2, 3, 4}, 5: {5, 6, 7, 8}} {
+		selected, err := current.SelectNodes(cluster.NodeSelector{Hosts: []string{current.Nodes[id].GetHost()}})
+		require.NoError(t, err)
+		require.ElementsMatch(t, expectedIDs, cluster.ListNodeIDs(selected))
+	}
+}
+
+// L10.
+func TestMachineWithTwoAddressesCountsOnce(t *testing.T) {
+	f := newMachineFixture(t, release.Level5, wideHostProfile, 5, 4)
+	require.Equal(t, 5, countPlacementHosts(f.addDisk(setHostIndex(10))))
+	for _, id := range []topology.NodeID{91, 1, 2, 3, 4} {
+		require.Equal(t, 5, countPlacementHosts(f.stopNodes(id)), "without node %s", id)
+	}
+}
+
+func TestDeclaredHostsOfOneMachineStayApart(t *testing.T) {
+	f := newMachineFixture(t, release.Level5, wideHostProfile, 5, 4)
+	for id := topology.NodeID(1); id <= 4; id++ {
+		f.restartNode(id, id, func(info *cluster.NodeInfo) { info.Host = "alpha" })
+	}
+	require.Equal(t, 6, countPlacementHosts(f.addDisk(func(info *cluster.NodeInfo) { info.Host = "beta" })))
 }
