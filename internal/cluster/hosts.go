@@ -114,7 +114,7 @@ func indexMachines(nodes map[topology.NodeID]Node, level release.Level) machineI
 		return machineIndex{}
 	}
 	for _, node := range nodes {
-		if node.Machine != 0 && node.HasRole(config.RoleStorage) && !node.State.NeedsRebuild() &&
+		if node.Machine != 0 && node.HasRole(config.RoleStorage) && node.State != NodeReplaced &&
 			index.findCurrentName(node) == "" {
 			addName(index.allNames, node)
 		}

@@ -7,5 +7,5 @@
   A node that moves to a known host also keeps its former name if that host has its boot ID, unless all running nodes have it.
 - **Rejected.** Boot ID and address alone, or counting an undeclared node of any role: test clusters declare several hosts on one address, for their storage nodes only.
 - **Cost.** A change of level, or of a node's address or roles, visits all nodes in each copy of the map. Hosts that are declared on one machine and address count as one beside an undeclared storage node.
-- **Limit.** A new disk that is alone on a new address is another host until a node of its machine moves there, or they declare one `host`.
+- **Remainder.** A new disk that is alone on a new address was another host, until the fix of [L10](l10-machine-with-two-addresses.md).
 - **Tests.** `TestNewDiskThatIsFirstWithANameCountsWithItsMachine`, and `TestNodeMovesBetweenTheHostsOfAClusterOnOneMachine` for the exception.

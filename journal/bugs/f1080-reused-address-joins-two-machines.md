@@ -6,5 +6,5 @@
 - **Fix.** A lost node joins no names once a node of another machine has its name. Nor does it make that name a known host, which would have counted the second machine twice during its renumbering.
 - **Rejected.** The same for a node that is only down: after a reboot, the nodes that have yet to start seem to be on another machine, and their shards would count on two hosts.
 - **Cost.** The loss or return of a node visits all nodes in each copy of the map.
-- **Limit.** Until the dead disk is lost, the two machines count as one host. The lost node is then selected with the machine that has its address.
+- **Remainder.** Until the dead disk was lost, the two machines counted as one host. The fix of [L10](l10-machine-with-two-addresses.md) ends that.
 - **Test.** `TestMachineTakesTheAddressOfALostNode`.

@@ -15,6 +15,6 @@
 | Unite the names for good | Hosts that are declared on one address, or that reuse a former address, would stay one |
 
 - **Cost.** A field in the node's record. On one kernel, a node that moves to a new host counts with its former one until that is empty. A change of a node's host or boot ID visits all nodes, in each copy of the map.
-- **Limits.** Before `upgrade finalize`, hosts count as in the previous release. A machine that has always had two addresses, or whose first node at a new one has a new name, is two hosts unless its files declare `host`.
+- **Limits.** Before `upgrade finalize`, hosts count as in the previous release. A machine that has always had two addresses was left to [L10](l10-machine-with-two-addresses.md).
 - **Tests.** `TestPartlyRenumberedHostCountsOnce`, `TestHostThatBootsWithTwoAddressesCountsOnce`, `TestDeclaringAHostKeepsTheFailureDomain`, and `TestNodeOnAnotherMachineLeavesItsHost` for the cost.
   Scripts: `partly_renumbered_host_loses_data.py`, `declaring_hosts_splits_all_data.py`.
