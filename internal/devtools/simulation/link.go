@@ -18,12 +18,13 @@ const (
 type linkLog struct {
 	// startTime is zero while the log is off.
 	startTime time.Time
+	classes   []qos.Class
 	// byteCounts has an element for each linkLogInterval.
 	byteCounts []int64
 }
 
 func (log *linkLog) addPacket(crossingTime time.Time, class qos.Class, crossed packet) {
-	if log.startTime.IsZero() || class != qos.ClassConversion && class != qos.ClassControl {
+	if log.startTime.IsZero() || !slices.Contains(log.classes, class) {
 		return
 	}
 	index := int(crossingTime.Sub(log.startTime) / linkLogInterval)
@@ -46,6 +47,7 @@ func (log *linkLog) summarizeBytes() (totalBytes int64, maxRate float64) {
 }
 
 // LinkReport gives the conversion and control traffic of the storage machines as shares of their conversion caps.
+// For a collection without a wave it gives the packing traffic, whose own cap is equal.
 type LinkReport struct {
 	// PeakShare is the highest of any machine and direction, over any period of 1 to 2 seconds.
 	PeakShare float64
@@ -58,10 +60,11 @@ func (report LinkReport) String() string {
 		100*report.MeanShare, 100*report.BusiestShare, 100*report.PeakShare)
 }
 
-func (c *simulatedCluster) startLinkLogs() {
+func (c *simulatedCluster) startLinkLogs(classes ...qos.Class) {
 	c.world.runLocked(func() {
 		for _, logged := range c.storageMachines {
-			logged.sentLog.startTime, logged.receivedLog.startTime = time.Now(), time.Now()
+			logged.sentLog = linkLog{startTime: time.Now(), classes: classes}
+			logged.receivedLog = logged.sentLog
 		}
 	})
 }
