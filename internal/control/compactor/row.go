@@ -213,19 +213,18 @@ func (compactor *Compactor) buildRow(ctx context.Context, request pack.Request) 
 // errSourcesFreed is no failure. The next pass moves the members that are left.
 var errSourcesFreed = errors.New("half of the members of a move have been freed")
 
-// callBuilder cancels the move once half of its members have been freed. The builder cannot tell those from damaged
-// ones, and tries to decode each.
+// callBuilder cancels the build once findCancelCause has a cause.
 func (compactor *Compactor) callBuilder(
 	ctx context.Context, builder cluster.Node, request pack.Request,
 ) (pack.Result, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer clock.StartRepeating(ctx, sourceCheckInterval, func(context.Context) bool {
-		freedCount, err := tablet.ViewUnconfirmed(compactor.Leader, func(reader tablet.Reader) (int, error) {
-			return countFreedMembers(reader, request.Members)
+		cause, err := tablet.ViewUnconfirmed(compactor.Leader, func(reader tablet.Reader) (cause, err error) {
+			return findCancelCause(reader, request)
 		})
-		if err == nil && 2*freedCount >= len(request.Members) {
-			cancel(errSourcesFreed)
+		if err == nil && cause != nil {
+			cancel(cause)
 		}
 		return true
 	})()
@@ -234,6 +233,25 @@ func (compactor *Compactor) callBuilder(
 		err = cmp.Or(context.Cause(ctx), err)
 	}
 	return result, err
+}
+
+// findCancelCause returns a nil cause while the build of request is worth finishing.
+//
+// A move cannot commit into a sealed volume, and every wave and collection seals the destinations of background moves.
+// A builder cannot tell freed members from damaged ones, and tries to decode each.
+func findCancelCause(reader tablet.Reader, request pack.Request) (cause, err error) {
+	destinationID := request.Targets[0].Shard.Volume
+	destination, err := volumemeta.ReadVolume(reader, destinationID)
+	if errors.Is(err, errkind.NotFound) || err == nil && destination.IsSealed {
+		return shard.ErrSealed.Errorf("volume %s was sealed during a move into it", destinationID), nil
+	} else if err != nil {
+		return nil, err
+	}
+	freedCount, err := countFreedMembers(reader, request.Members)
+	if err != nil || 2*freedCount < len(request.Members) {
+		return nil, err
+	}
+	return errSourcesFreed, nil
 }
 
 func countFreedMembers(reader tablet.Reader, members []pack.Member) (freedCount int, err error) {
