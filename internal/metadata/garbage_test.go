@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/base/budget"
 	"restripe/internal/base/errkind"
 	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/tablet"
@@ -24,7 +26,7 @@ func (f *fixture) collectOneBatch() {
 	f.requireUpdate(func(transaction *tablet.Transaction) error {
 		entries, err := volumemeta.GarbageTable.List(transaction, table.Span{}, math.MaxInt)
 		if err == nil {
-			_, err = collectEntries(transaction, entries, time.Time{}, map[ContentID]bool{})
+			_, err = collectEntries(transaction, entries, freedRecordsPerTurn, time.Time{}, map[ContentID]bool{})
 		}
 		return err
 	})
@@ -107,6 +109,24 @@ func TestEmptyPartsCountTowardsTheBatchSize(t *testing.T) {
 	f.collectOneBatch()
 	require.Equal(t, 5, f.countRecords()[string(rune(partTable))])
 	f.requireNoLeak()
+}
+
+func TestProcessWithoutClientsFreesAPageInOneCommit(t *testing.T) {
+	f := newFixture(t)
+	f.putObject("key", slices.Repeat([]int64{1}, table.PageSize)...)
+	f.deleteKeys("key")
+	ctx := budget.WithControlBudget(t.Context(), budget.NewControlBudget(1, &budget.ProcessDelayMeter{}))
+	_, err := CollectGarbage(ctx, f.leader, Cutoffs{Garbage: getFutureTime()})
+	require.NoError(t, err)
+	freed, err := tablet.View(ctx, f.leader, func(reader tablet.Reader) ([]table.Row[volumemeta.RowRecord], error) {
+		return volumemeta.FreedTable.List(reader, table.Span{}, math.MaxInt)
+	})
+	require.NoError(t, err)
+	rowCountsByCommit := map[uint64]int{}
+	for _, row := range freed {
+		rowCountsByCommit[row.Version]++
+	}
+	require.Equal(t, []int{table.PageSize}, slices.Collect(maps.Values(rowCountsByCommit)))
 }
 
 func TestExpiredPinsOfLiveContentAreDeleted(t *testing.T) {

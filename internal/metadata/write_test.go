@@ -293,7 +293,7 @@ func TestRenewedPinConflictsWithCollectionOnlyOnce(t *testing.T) {
 		t,
 		table.ScanPages(t.Context(), f.leader, volumemeta.GarbageTable, func(entries []table.Row[Empty]) (bool, error) {
 			f.requireUpdate(func(transaction *tablet.Transaction) error {
-				_, err := collectEntries(transaction, entries, time.Time{}, isPinned)
+				_, err := collectEntries(transaction, entries, freedRecordsPerTurn, time.Time{}, isPinned)
 				if runCount++; runCount <= maxContendedRuns {
 					renewPin()
 				}

@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/base/budget"
@@ -28,9 +29,11 @@ import (
 	"restripe/internal/control/workload"
 	"restripe/internal/metadata"
 	"restripe/internal/metadata/volumemeta"
+	"restripe/internal/rpc"
 	"restripe/internal/rpc/health"
 	"restripe/internal/rpc/rpctest"
 	"restripe/internal/shard"
+	"restripe/internal/storage"
 	"restripe/internal/storage/pack"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/tablettest"
@@ -233,7 +236,7 @@ func failMoveOnBrokenLink(t *testing.T) (*Compactor, error) {
 	compactor := newTestMover(t, tablettest.StartLeader(t), controltest.NewBudget())
 	compactor.Cluster = mapclient.New(self.Client, nil)
 	*compactor.Cluster.GetMap() = *new(cluster.Map).ApplyDelta(delta)
-	_, err := compactor.buildRow(t.Context(), pack.Request{})
+	_, err := compactor.buildRow(t.Context(), pack.Request{Targets: make([]storage.Location, 1)})
 	require.Equal(t, []topology.NodeID{unreachableBuilder}, compactor.listFailedNodes())
 	return compactor, err
 }
@@ -264,6 +267,54 @@ func TestLaterPassAvoidsAnUnreachableBuilder(t *testing.T) {
 	builder, err := compactor.acquireBuilder()
 	require.NoError(t, err)
 	require.NotEqual(t, unreachableBuilder, builder.ID)
+}
+
+// F1110. The stub builder answers only after the move has been cancelled.
+func TestMoveIsCancelledOnceItsDestinationIsSealed(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	credentials, leader := rpctest.NewCredentials(t), tablettest.StartLeader(t)
+	settings := metadata.NewDefaultSettings()
+	destination := volumemeta.Volume{Kind: volumemeta.PackedVolume, Code: settings.Code, Profile: settings.DefaultProfile}
+	member := shard.Extent{Volume: 1, Length: 10}
+	require.NoError(t, tablet.UpdateLocally(ctx, leader, "", func(transaction *tablet.Transaction) error {
+		volumemeta.LiveTable.Put(transaction, volumemeta.GetRowKey(member), volumemeta.RowRecord{})
+		_, err := volumemeta.CreateVolume(transaction, leader.GetID(), 0, &destination, 100)
+		return err
+	}))
+	request := pack.Request{
+		Members: []pack.Member{{Extent: member}}, Targets: []storage.Location{{Shard: shard.ID{Volume: destination.ID}}},
+	}
+	cause, err := tablet.View(ctx, leader, func(reader tablet.Reader) (cause, err error) {
+		return findCancelCause(reader, request)
+	})
+	require.NoError(t, errors.Join(cause, err), "a move into an open volume must continue")
+
+	builder, hasStopped := rpctest.StartEndpoint(t, credentials, topology.Peer{ID: 2}), make(chan struct{})
+	rpc.Method[pack.Request, pack.Result]("pack.BuildRow").Handle(builder.Server,
+		func(ctx context.Context, _ pack.Request) (pack.Result, error) {
+			defer close(hasStopped)
+			assert.NoError(t, tablet.UpdateLocally(t.Context(), leader, "", func(transaction *tablet.Transaction) error {
+				_, err := allocator.SealVolume(transaction, destination.ID)
+				return err
+			}))
+			<-ctx.Done()
+			return pack.Result{}, ctx.Err()
+		})
+	compactor := newTestMover(t, leader, controltest.NewBudget())
+	compactor.Cluster = mapclient.New(rpctest.StartEndpoint(t, credentials, topology.Peer{ID: 1}).Client, nil)
+	_, err = compactor.callBuilder(ctx,
+		cluster.Node{NodeInfo: cluster.NodeInfo{ID: builder.Peer.ID, Address: builder.Peer.Address}}, request)
+	require.ErrorIs(t, err, shard.ErrSealed)
+	select {
+	case <-hasStopped:
+	case <-ctx.Done():
+		t.Fatal("the builder continues the cancelled move")
+	}
 }
 
 // F299.
