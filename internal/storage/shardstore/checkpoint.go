@@ -182,6 +182,10 @@ func (journal *journal) emptySegment(segment *journalSegment, failures shardErro
 	switch {
 	case segment.isDamaged():
 		err = segment.replaceFile(journal.directory)
+	case len(segment.shards) == 0 && segment.needsReset && segment.endOffset == 0:
+		// A file without a header has no batch, and a full disk would refuse the header. The next append writes it.
+		// The sync makes the removal of a failed replaceFile durable.
+		err = journal.gate.runOperation(journal.directory.Sync)
 	case len(segment.shards) > 0 || segment.needsReset:
 		err = journal.gate.runOperation(func() error { return segment.resetFile(journal.directory) })
 	}

@@ -174,6 +174,25 @@ func TestErasedJournalKeepsOnlyHeadersAndLosesNoWrite(t *testing.T) {
 	require.NoError(t, readBlocks(scrubContext, store, dataID, shard.NewRanges(0, blockCount+1)))
 }
 
+// F821.
+func TestJournalFileWithoutHeaderIsErasedOnAFullDisk(t *testing.T) {
+	fileSystem := memfs.New()
+	store := openStore(t, newJournalOptions(fileSystem))
+	fileSystem.SetInjector(func(operation memfs.Operation, path string) error {
+		if operation == memfs.OperationWrite && strings.Contains(path, "journal-") {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	require.NoError(t, writeBlocks(clientContext, store, dataID, shard.NewRanges(0, 1)))
+	require.NoError(t, store.EraseJournal())
+	fileSystem.SetInjector(nil)
+	require.NoError(t, writeBlocks(clientContext, store, dataID, shard.NewRanges(1, 1)))
+	fileSystem.Crash()
+	store = openStore(t, newJournalOptions(fileSystem))
+	require.NoError(t, readBlocks(scrubContext, store, dataID, shard.NewRanges(0, 2)))
+}
+
 func TestClientWriteKeepsRecordsAfterFailedOpen(t *testing.T) {
 	fileSystem := memfs.New()
 	store := openStore(t, crashWithJournaledWrites(t, fileSystem))
