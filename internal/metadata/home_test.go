@@ -59,6 +59,27 @@ func TestForeignContentRaces(t *testing.T) {
 	}
 }
 
+// F832.
+func TestTransferKeepsTheExpiryOfAnUpload(t *testing.T) {
+	m := newHomeModel(t, 1, map[string]int{})
+	home, owner, now := m.tablets[1], m.tablets[2], time.Now()
+	address := home.createUpload("a")
+	home.requireUpdate(func(transaction *tablet.Transaction) error {
+		upload, err := getUpload(transaction, address)
+		upload.StartedAt = now.Add(-5 * time.Hour)
+		uploadTable.Put(transaction, address.getUploadKey(), upload)
+		for index, age := range []time.Duration{2 * time.Hour, 4 * time.Hour} {
+			partTable.Put(transaction, table.AppendInteger(address.Content[:], index+1), Part{ModifiedAt: now.Add(-age)})
+		}
+		return err
+	})
+	m.transferKey(skipPause, "a", 2)
+	owner.expireUploads(Cutoffs{Upload: now.Add(-3 * time.Hour)})
+	require.Equal(t, 1, owner.countRecords()[string(rune(uploadTable))], "the newest part follows the cutoff")
+	owner.expireUploads(Cutoffs{Upload: now.Add(-time.Hour)})
+	require.Zero(t, owner.countRecords()[string(rune(uploadTable))])
+}
+
 func skipPause() {}
 
 func (s *homeScript) takeFence() int64 {
