@@ -175,10 +175,11 @@ func (compactor *Compactor) ReportNewDamage() {
 
 func (compactor *Compactor) runBackgroundPass(ctx context.Context) error {
 	clusterMap := compactor.Cluster.GetMap()
+	now := compactor.Leader.GetClock().GetTime()
+	policy := packing.NewBackgroundPolicy(clusterMap.Settings, now)
 	if !allocator.HasEnoughServingNodes(clusterMap) {
-		return compactor.progress.storeBacklog(ctx, false)
+		policy = packing.NewOverduePolicy(clusterMap.Settings, now)
 	}
-	policy := packing.NewBackgroundPolicy(clusterMap.Settings, compactor.Leader.GetClock().GetTime())
 	// A pass ends in time for the small rows that become due meanwhile, however much there is to compact.
 	deadline := time.Now().Add(max(clusterMap.Settings.PackDelay, time.Minute))
 	_, err := compactor.runPass(ctx, policy, compactor.finishedEpoch.Load(), deadline)

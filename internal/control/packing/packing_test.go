@@ -186,6 +186,21 @@ func TestDeletedBytesAreRewrittenWithinThirtyDays(t *testing.T) {
 	require.True(t, policy.IsOverdue(volumemeta.RewritableRow{Since: now.AddDate(0, 0, -29)}))
 }
 
+// F831.
+func TestGarbageDelayCountsTowardsTheThirtyDays(t *testing.T) {
+	const day = 24 * time.Hour
+	delayed := settings
+	for _, delayed.GarbageDelay = range []time.Duration{0, 2 * day, metadata.MaxGarbageDelay} {
+		require.NoError(t, delayed.Validate())
+		// The old copy is freed 28 days after the deletion if the row is rewritten now.
+		row := volumemeta.RewritableRow{Since: now.Add(2*delayed.GarbageDelay - 28*day)}
+		require.True(t, NewBackgroundPolicy(delayed, now).IsOverdue(row), "delay %s", delayed.GarbageDelay)
+		require.False(t, NewBackgroundPolicy(delayed, now.Add(-time.Second)).IsOverdue(row))
+	}
+	delayed.GarbageDelay++
+	require.ErrorContains(t, delayed.Validate(), "garbage delay")
+}
+
 func TestPackerPutsEachMemberInOneValidRow(t *testing.T) {
 	for seed := range uint64(40) {
 		random, packer := rand.New(rand.NewPCG(seed, 0)), NewPacker(settings)

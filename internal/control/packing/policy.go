@@ -16,7 +16,7 @@ const (
 	// row.
 	urgencyFactor = 6
 	// maxDirtyAge leaves two days for the rewrite and the punch, so that deleted bytes are gone within 30 days.
-	maxDirtyAge = 28 * 24 * time.Hour
+	maxDirtyAge = 2 * metadata.MaxGarbageDelay
 	// A pass runs passesPerDelay times in each Settings.PackDelay, within these intervals.
 	passesPerDelay  = 10
 	minPassInterval = time.Second
@@ -37,9 +37,15 @@ type Policy struct {
 
 // NewBackgroundPolicy returns the policy of a pass that nobody has requested.
 func NewBackgroundPolicy(settings metadata.Settings, now time.Time) Policy {
-	return Policy{
-		settings, now.Add(-settings.PackDelay), now.Add(-urgencyFactor * settings.PackDelay), now.Add(-maxDirtyAge),
-	}
+	policy := NewOverduePolicy(settings, now)
+	policy.dueAt, policy.urgentAt = now.Add(-settings.PackDelay), now.Add(-urgencyFactor*settings.PackDelay)
+	return policy
+}
+
+// NewOverduePolicy selects only the rows whose deleted bytes cannot wait any longer.
+func NewOverduePolicy(settings metadata.Settings, now time.Time) Policy {
+	// The garbage delay passes once before a row is dirty, and again before its old copy is freed.
+	return Policy{Settings: settings, dirtyAt: now.Add(-max(0, maxDirtyAge-2*settings.GarbageDelay))}
 }
 
 // NewRequestedPolicy selects everything that precedes requestedAt. Later writes and deletions cannot prolong its
