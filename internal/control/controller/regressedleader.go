@@ -2,7 +2,6 @@ package controller
 
 import (
 	"context"
-	"strings"
 
 	"restripe/internal/base/errkind"
 	"restripe/internal/control/fencing"
@@ -12,16 +11,13 @@ import (
 	"restripe/internal/tablet"
 )
 
-// clientMethodPrefix starts the names of the tablet methods that serve S3 requests.
-const clientMethodPrefix = "metadata."
+// RecordClientCall makes the control work of this process yield to clients.
+func (service *Service) RecordClientCall() { service.budget.RecordClientCall() }
 
 // CheckLeader implements tablet.HostOptions.CheckLeader. It refuses the calls to an object tablet that lacks the
 // membership which the root has recorded, because that tablet also lacks the writes since. The methods of a backup stay
-// allowed. It also tells the budget of the calls of clients.
+// allowed.
 func (service *Service) CheckLeader(ctx context.Context, leader *tablet.Leader, method string) error {
-	if strings.HasPrefix(method, clientMethodPrefix) {
-		service.budget.RecordClientCall()
-	}
 	id := leader.GetID()
 	recordedIndex := service.cluster.GetMap().Tablets[id].MembershipIndex
 	isBackupMethod := method == string(replicaset.GetMembership) || method == string(suspension.Update)
