@@ -24,7 +24,10 @@ import (
 	"restripe/internal/tablet/tablettest"
 )
 
-const ringNodeCount = 18
+const (
+	ringNodeCount  = 18
+	halfBlockCount = 1 << 10
+)
 
 // ringRoot serves the root's methods that an allocator calls.
 type ringRoot struct {
@@ -65,7 +68,8 @@ func startAllocator(t *testing.T, root *ringRoot) *Allocator {
 		node.CapacityBytes = 1 << 40
 		clusterMap.Nodes[id] = node
 	}
-	clusterMap.Settings.TabletCount, clusterMap.Settings.VolumeSize = 1, 1<<30
+	clusterMap.Settings.TabletCount = 1
+	clusterMap.Settings.VolumeSize = 2 * halfBlockCount * shard.BlockSize * int64(clusterMap.Settings.Code.DataSlots)
 	return New(t.Context(), term.Leader, term.Cluster, nil)
 }
 
@@ -108,7 +112,7 @@ func TestGatewayGetsANewVolumeAfterACollectionWithoutTheRoot(t *testing.T) {
 	var root ringRoot
 	allocator := startAllocator(t, &root)
 	reserveVolume := func() volumemeta.Volume {
-		reservation, err := allocator.ReserveBlocks(t.Context(), volumeapi.ReservationRequest{BlockCount: 1})
+		reservation, err := allocator.ReserveBlocks(t.Context(), volumeapi.ReservationRequest{BlockCount: halfBlockCount})
 		require.NoError(t, err)
 		return reservation.Volume
 	}
@@ -129,6 +133,25 @@ func TestGatewayGetsANewVolumeAfterACollectionWithoutTheRoot(t *testing.T) {
 	require.Equal(t, expectedNodes, successor.ListSlotNodes())
 	require.Equal(t, successor.ID, reserveVolume().ID, "a further volume would need the root")
 	require.Equal(t, syncCount, root.syncCount.Load())
+}
+
+func TestVolumeThatACollectionLeavesSparsePassesOnItsRingPosition(t *testing.T) {
+	allocator := startAllocator(t, &ringRoot{})
+	var volumes []volumemeta.Volume
+	for _, blockCount := range []int64{halfBlockCount, halfBlockCount - 1} {
+		waitForPrefetch(t, allocator)
+		reservation, err := allocator.ReserveBlocks(t.Context(), volumeapi.ReservationRequest{BlockCount: blockCount})
+		require.NoError(t, err)
+		volumes = append(volumes, reservation.Volume)
+	}
+	require.NotEqual(t, volumes[0].ListSlotNodes(), volumes[1].ListSlotNodes())
+	allocator.cluster.GetMap().CollectionEpoch++
+	packed, err := allocator.AllocateBlocks(t.Context(), newRequest(volumemeta.PackedVolume, 1))
+	require.NoError(t, err)
+	require.Equal(t, volumes[1].ListSlotNodes(), packed.Volume.ListSlotNodes())
+	general, err := allocator.ReserveBlocks(t.Context(), volumeapi.ReservationRequest{BlockCount: 1})
+	require.NoError(t, err)
+	require.NotEqual(t, volumes[1].ListSlotNodes(), general.Volume.ListSlotNodes())
 }
 
 func TestNarrowVolumeIsOpenedOnlyAfterASyncOfTheMap(t *testing.T) {

@@ -168,17 +168,20 @@ func (selector *volumeSelector) selectUsableVolumes(open []volumemeta.Volume) []
 		}
 		return selector.getLayoutCost(profile, nodes)
 	})
-	environment := planner.Environment{Map: selector.clusterMap, MovingEpoch: selector.MovingEpoch}
 	return slices.DeleteFunc(slices.Clone(open), func(volume volumemeta.Volume) bool {
-		nodes := volume.ListSlotNodes()
-		isOutdated := environment.PrecedesCollection(&volume) ||
-			volume.CreationWave != selector.clusterMap.Wave.ID && volume.Profile != selector.getPolicyProfile(nodes) ||
-			selector.Profile != erasure.Profile{} &&
-				volume.Profile.ParityCount != selector.clusterMap.FitProfile(selector.Profile).ParityCount
-		cost := selector.getLayoutCost(volume.Profile, nodes)
-		return isOutdated || !selector.canStoreRow(&volume) || !selector.isProtected(&volume) ||
+		cost := selector.getLayoutCost(volume.Profile, volume.ListSlotNodes())
+		return selector.isOutdated(&volume) || !selector.canStoreRow(&volume) || !selector.isProtected(&volume) ||
 			cost > 0 && cost > getNewCost()
 	})
+}
+
+func (selector *volumeSelector) isOutdated(volume *volumemeta.Volume) bool {
+	environment := planner.Environment{Map: selector.clusterMap, MovingEpoch: selector.MovingEpoch}
+	return environment.PrecedesCollection(volume) ||
+		volume.CreationWave != selector.clusterMap.Wave.ID &&
+			volume.Profile != selector.getPolicyProfile(volume.ListSlotNodes()) ||
+		selector.Profile != erasure.Profile{} &&
+			volume.Profile.ParityCount != selector.clusterMap.FitProfile(selector.Profile).ParityCount
 }
 
 // getLayoutCost orders layouts by how much narrower than their policy they are, and then by whether slots share a node.
