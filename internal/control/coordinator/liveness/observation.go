@@ -16,6 +16,8 @@ type observation struct {
 	answeredAt time.Time
 	// answerDuration is the round trip of that probe.
 	answerDuration time.Duration
+	// answeredMachine has made that probe.
+	answeredMachine machine
 	// failedAt is the end of the first failed probe since the node last answered any call of a prober. It is zero
 	// if no probe has failed since reply.
 	failedAt time.Time
@@ -46,7 +48,7 @@ func (seen *observation) addResult(from machine, startedAt time.Time, result pro
 	}
 	if result.Failure == nil {
 		*seen = observation{
-			reply: result.Reply, answeredAt: startedAt, answerDuration: result.Duration,
+			reply: result.Reply, answeredAt: startedAt, answerDuration: result.Duration, answeredMachine: from,
 			extraWitnessCount: seen.extraWitnessCount,
 		}
 		return

@@ -2,7 +2,11 @@ package liveness
 
 import (
 	"cmp"
+	"context"
+	"maps"
+	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -54,7 +58,8 @@ func (m *Monitor) assignWitnesses(clusterMap *cluster.Map, delegates Delegates) 
 		}
 		primary, _ := delegates.SelectDelegates(node)
 		prober := clusterMap.Nodes[cmp.Or(primary.ID, m.root.Leader.GetNodeID())]
-		witness, exists := selectWitness(servers, node, getMachine(prober.ID), prober.Rack)
+		witness, exists := selectWitness(seen.preferAnsweredMachine(servers, getMachine(prober.ID)), node,
+			getMachine(prober.ID), prober.Rack)
 		if !exists && allNodes == nil {
 			allNodes = m.listWitnessCandidates(clusterMap.ListNodes(IsMonitored), getMachine)
 		}
@@ -76,8 +81,48 @@ func (m *Monitor) assignWitnesses(clusterMap *cluster.Map, delegates Delegates) 
 		if seen.failedAt.IsZero() {
 			witnesses = witnesses[:1]
 		}
+		// Every server tries once per outage, because the first two may have a broken link each.
+		if seen.isDown && !seen.failure.IsRefusal {
+			usedMachines := slices.AppendSeq([]machine{getMachine(prober.ID), getMachine(witness.ID)},
+				maps.Keys(seen.machineFailures))
+			witnesses = append(witnesses, selectExtraWitnesses(servers, node, 1, usedMachines...)...)
+		}
 		for _, peer := range witnesses {
 			groups[peer] = groups[peer].addNode(node, node.State == cluster.NodeUp)
+		}
+	}
+	return groups
+}
+
+// preferAnsweredMachine returns only the witness that the node has answered last, if that is responsive and has not
+// failed since.
+func (seen *observation) preferAnsweredMachine(candidates []witnessCandidate, proberMachine machine) []witnessCandidate {
+	index := slices.IndexFunc(candidates, func(candidate witnessCandidate) bool {
+		return candidate.machine == seen.answeredMachine && candidate.isResponsive
+	})
+	if _, hasFailed := seen.machineFailures[seen.answeredMachine]; index < 0 || hasFailed ||
+		seen.answeredMachine == proberMachine {
+		return candidates
+	}
+	return candidates[index : index+1]
+}
+
+// ProbeApplicants is ProbeNodes for nodes that ask for their registration. One whose earlier probe has failed also gets
+// a random server as a witness, so that no broken link keeps it out.
+func (m *Monitor) ProbeApplicants(
+	ctx context.Context, clusterMap *cluster.Map, nodes []cluster.Node, timeout time.Duration,
+) {
+	m.probeGroups(ctx, clusterMap, m.assignApplicants(clusterMap, nodes), timeout)
+}
+
+func (m *Monitor) assignApplicants(clusterMap *cluster.Map, nodes []cluster.Node) map[topology.Peer]groupRequest {
+	groups, servers := m.assignGroups(m.ListDelegates(clusterMap), nodes), m.ListOtherServers(clusterMap)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, node := range nodes {
+		if seen := m.observations[node.ID]; seen != nil && !seen.failedAt.IsZero() && len(servers) > 0 {
+			witness := servers[rand.IntN(len(servers))]
+			groups[witness] = groups[witness].addNode(node, true)
 		}
 	}
 	return groups

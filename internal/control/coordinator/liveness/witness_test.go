@@ -18,12 +18,18 @@ import (
 
 const witnessServerCount = 8
 
-// listDownNodes runs rounds of the detector on node 1, in which every probe ends at once. The first nodes are the
+// listDownNodes returns the nodes that any round of runDetectorRounds has marked down.
+func listDownNodes(t *testing.T, nodeCount int, canReach func(prober, node topology.NodeID) bool) []topology.NodeID {
+	_, _, down := runDetectorRounds(t, nodeCount, canReach)
+	return down
+}
+
+// runDetectorRounds runs rounds of the detector on node 1, in which every probe ends at once. The first nodes are the
 // metadata servers.
-func listDownNodes(
+func runDetectorRounds(
 	t *testing.T, nodeCount int, canReach func(prober, node topology.NodeID) bool,
-) (down []topology.NodeID) {
-	clusterMap := &cluster.Map{Nodes: map[topology.NodeID]cluster.Node{}}
+) (m *Monitor, clusterMap *cluster.Map, down []topology.NodeID) {
+	clusterMap = &cluster.Map{Nodes: map[topology.NodeID]cluster.Node{}}
 	clusterMap.Settings.Code.ParitySlots = 3
 	for index := range nodeCount {
 		info := cluster.NodeInfo{
@@ -37,7 +43,8 @@ func listDownNodes(
 	}
 	endpoint := rpctest.StartEndpoint(t, rpctest.NewCredentials(t), topology.Peer{ID: 1})
 	root := mapstore.Root{Leader: tablettest.StartLeader(t), Client: mapclient.New(endpoint.Client, nil)}
-	m, getMachine := NewMonitor(t.Context(), root, nil), newMachineLookup(clusterMap)
+	m = NewMonitor(t.Context(), root, nil)
+	getMachine := newMachineLookup(clusterMap)
 	require.EqualValues(t, 1, root.Leader.GetNodeID())
 	// An answer clears the earlier failures, so the failures come last.
 	probeGroups := func(groups map[topology.Peer]groupRequest) {
@@ -68,7 +75,34 @@ func listDownNodes(
 			}
 		}
 	}
-	return down
+	return m, clusterMap, down
+}
+
+// F535: the witness was fixed, so two broken links kept a node down.
+func TestNodeThatOneServerReachesDoesNotStayDown(t *testing.T) {
+	const nodeCount, node = 40, 20
+	for reaching := topology.NodeID(2); reaching <= witnessServerCount; reaching++ {
+		m, _, _ := runDetectorRounds(t, nodeCount, func(prober, probed topology.NodeID) bool {
+			return probed != node || prober == reaching
+		})
+		require.False(t, m.observations[node].isDown, "only server %d reaches the node", reaching)
+	}
+}
+
+// F768: only the root's leader, or one delegate, probed a node that asked for its registration.
+func TestApplicantGetsAWitnessAfterAFailedProbe(t *testing.T) {
+	m, clusterMap, _ := runDetectorRounds(t, 40, func(_, _ topology.NodeID) bool { return true })
+	applicants := []cluster.Node{{NodeInfo: cluster.NodeInfo{ID: 100, Address: "new:1"}, State: cluster.NodeUp}}
+	require.Len(t, m.assignApplicants(clusterMap, applicants), 1)
+	m.addResults("leader", time.Now(), probeResult{Node: 100, Failure: unreachableFailure})
+	probers := map[topology.Peer]bool{}
+	for range 1000 {
+		for peer, group := range m.assignApplicants(clusterMap, applicants) {
+			require.Equal(t, []topology.Peer{applicants[0].GetPeer()}, group.Awaited)
+			probers[peer] = true
+		}
+	}
+	require.Len(t, probers, witnessServerCount)
 }
 
 func TestBrokenLinksOfThreeServersMarkNoStorageNodeDown(t *testing.T) {

@@ -125,7 +125,7 @@ func (r *Registrar) registerNodes(ctx context.Context, peers []applicant) (regis
 		}
 	}
 	startedAt := time.Now()
-	r.monitor.ProbeNodes(ctx, clusterMap, nodes, liveness.ProbeTimeout+liveness.RoundTimeout)
+	r.monitor.ProbeApplicants(ctx, clusterMap, nodes, liveness.ProbeTimeout+liveness.RoundTimeout)
 	var failures nodeErrors
 	err = r.monitor.EditWithEvidence(ctx, func(editor mapstore.Editor, evidence liveness.Evidence) {
 		failures = maps.Clone(refusals)
