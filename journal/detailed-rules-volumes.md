@@ -788,7 +788,7 @@ A process keeps at most 25,000 idle outgoing connections, in at most half of its
 If one is reset at its reuse, as after a reboot, the others of that peer and class are closed, and a read or write of blocks is repeated.
 A gateway keeps 2 to each storage node and metadata server for good, and opens them at 200 a second. It keeps fewer above 12,500 nodes or 1,024 gateways, or with fewer than 4 descriptors per node.
 A dial that finds no free descriptor closes the oldest idle connection, or else waits for up to 5 seconds.
-A server with more than 4,096 connections has each closed after its call. New connections resume the peer's TLS session.
+A server with more than 4,096 connections of storage nodes, or of other callers, has each of that kind closed after its call. New connections resume the peer's TLS session.
 The connection of a cancelled call is reused if its request was complete, its class is not capped, and its answer ends within 10 seconds.
 
 ### Cost

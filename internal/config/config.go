@@ -14,7 +14,7 @@ type Role = rpc.Role
 
 // The roles of a server.
 const (
-	RoleStorage  Role = "storage"
+	RoleStorage       = rpc.RoleStorage
 	RoleGateway  Role = "gateway"
 	RoleMetadata      = rpc.RoleMetadata
 )

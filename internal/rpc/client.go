@@ -53,6 +53,7 @@ type Client struct {
 	dialer      Dialer
 	tlsConfig   *tls.Config
 	sessions    tls.ClientSessionCache
+	handshakes  handshakeLimiter
 	meter       *Meter
 	idle        connectionPool
 	callCounts  [qos.ClassCount]atomic.Int64
@@ -69,7 +70,7 @@ func NewClient(credentials *Credentials, meter *Meter) *Client {
 func NewClientWithDialer(dialer Dialer, credentials *Credentials, meter *Meter) *Client {
 	client := &Client{
 		credentials: credentials, dialer: dialer, tlsConfig: credentials.newTLSConfig(),
-		sessions: tls.NewLRUClientSessionCache(maxSessionCount), meter: meter,
+		sessions: tls.NewLRUClientSessionCache(maxSessionCount), meter: meter, handshakes: newHandshakeLimiter(),
 		idle: connectionPool{byKey: map[poolKey][]*list.Element{}, queues: map[poolKey]*dialQueue{}, idleLimit: maxIdleCount},
 	}
 	client.CallDurations = timing.NewHistograms("restripe_node_call_seconds", "Duration of calls to other nodes.", "class")
@@ -127,7 +128,7 @@ func (client *Client) dialPeer(ctx context.Context, key poolKey, onConnected fun
 	dialed := newConnection(socket, tls.Client(socket, tlsConfig))
 	dialed.dialStartedAt = startedAt
 	stopTimeout := context.AfterFunc(ctx, dialed.Close)
-	err = dialed.readHello(client.credentials, key.peer.ID)
+	err = dialed.readHello(client.credentials, client.handshakes, key.peer.ID)
 	if !stopTimeout() {
 		err = fmt.Errorf("TLS handshake: %w", ctx.Err())
 	}
@@ -140,8 +141,10 @@ func (client *Client) dialPeer(ctx context.Context, key poolKey, onConnected fun
 }
 
 // readHello runs the handshake and checks the format, the certificate and the ID of the server.
-func (connection *connection) readHello(credentials *Credentials, expectedID topology.NodeID) error {
-	if err := connection.tls.Handshake(); hasReceivedAlert(err, noProtocolAlert) {
+func (connection *connection) readHello(
+	credentials *Credentials, limiter handshakeLimiter, expectedID topology.NodeID,
+) error {
+	if err := connection.runHandshake(limiter, true); hasReceivedAlert(err, noProtocolAlert) {
 		credentials.signalMismatch()
 		return release.ErrIncompatible.Errorf("the peer has no format level in common with this process: %w", err)
 	} else if err != nil {

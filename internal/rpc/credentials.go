@@ -29,6 +29,8 @@ type Role string
 const (
 	// RoleMetadata is the role of the servers that may tell a process that it is revoked.
 	RoleMetadata Role = "metadata"
+	// RoleStorage is the role of the nodes whose connections a server counts separately.
+	RoleStorage Role = "storage"
 	// RoleOperator is formerOperatorRole in the certificates of earlier releases.
 	RoleOperator       Role = "operator"
 	formerOperatorRole Role = "admin"

@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"errors"
+	"io"
 	"syscall"
 	"time"
 
@@ -27,6 +28,23 @@ func (client *Client) CanExchangeLargePackets(ctx context.Context, peer topology
 	defer cancel()
 	_, err := echoMethod.Call(ctx, client, peer, make([]byte, echoBytes))
 	return !errors.Is(err, ErrTransport)
+}
+
+// IsServerRunning tells a server whose handshakes are late from one that is paused or gone, without a handshake: only a
+// running process closes a connection on which the client has sent nothing but its end.
+func (client *Client) IsServerRunning(ctx context.Context, address string) bool {
+	dialed, err := client.dialAddress(ctx, address)
+	if err != nil {
+		return false
+	}
+	defer dialed.Close()
+	defer context.AfterFunc(ctx, func() { _ = dialed.Close() })()
+	// A user-space connection cannot be half closed, so its dial has to suffice.
+	if halfCloser, canClose := dialed.(interface{ CloseWrite() error }); !canClose || halfCloser.CloseWrite() != nil {
+		return !canClose
+	}
+	_, err = dialed.Read(make([]byte, 1))
+	return errors.Is(err, io.EOF)
 }
 
 // DiskStatus lets a node that answers at once say that its disk would not.

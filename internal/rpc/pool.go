@@ -16,7 +16,8 @@ const (
 	// maxIdleCount bounds the idle connections of a client. A gateway of 10,000 nodes needs two for each, or it
 	// closes connections as fast as it opens them; see journal/scale-machines.md.
 	maxIdleCount = 25_000
-	// A server with more than maxAcceptedCount connections closes each after its call.
+	// A server with more than maxAcceptedCount connections of storage nodes, or of other callers, closes each of that
+	// kind after its call.
 	maxAcceptedCount = 4096
 )
 

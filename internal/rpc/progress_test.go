@@ -66,7 +66,7 @@ func startCall(t *testing.T, requestBytes int, handler payloadHandler) *pendingC
 	tlsConfig.ServerName = qos.ClassClient.String() + serverNameSuffix
 	call.socket, call.connection = clientSocket, tls.Client(clientSocket, tlsConfig)
 	frames := newConnection(newSocket(clientSocket, &Meter{}, qos.ClassClient), call.connection)
-	require.NoError(t, frames.readHello(credentials, 1))
+	require.NoError(t, frames.readHello(credentials, nil, 1))
 	if request := append([]byte("\x04test"), codec.Encode("")...); requestBytes == 0 {
 		frames.writeFrame(frameRequest, flagLast, request)
 	} else {

@@ -37,14 +37,17 @@ type Server struct {
 	// OnGreeting, if set before Serve, runs after the answer to each Greeting.
 	OnGreeting func(context.Context, *Caller, Greeting)
 
-	nodeID          topology.NodeID
-	meter           *Meter
-	credentials     *Credentials
-	tlsConfig       atomic.Pointer[serverTLSConfig]
-	lifetime        context.Context
-	cancel          context.CancelFunc
-	connectionCount atomic.Int64
-	getDiskStatus   atomic.Pointer[func() DiskStatus]
+	nodeID        topology.NodeID
+	meter         *Meter
+	credentials   *Credentials
+	tlsConfig     atomic.Pointer[serverTLSConfig]
+	lifetime      context.Context
+	cancel        context.CancelFunc
+	handshakes    handshakeLimiter
+	getDiskStatus atomic.Pointer[func() DiskStatus]
+
+	// These count the connections of storage nodes, and of all other callers, after their handshakes.
+	storageConnectionCount, otherConnectionCount atomic.Int64
 
 	mutex    sync.RWMutex
 	handlers map[string]rawHandler
@@ -56,6 +59,7 @@ type Server struct {
 func NewServer(nodeID topology.NodeID, credentials *Credentials, meter *Meter) *Server {
 	server := &Server{nodeID: nodeID, meter: meter, credentials: credentials, handlers: map[string]rawHandler{}}
 	server.lifetime, server.cancel = context.WithCancel(context.Background())
+	server.handshakes = newHandshakeLimiter()
 	server.getTLSConfig()
 	pingMethod.Handle(server, server.answerPing)
 	echoMethod.Handle(server, func(_ context.Context, padding []byte) ([]byte, error) { return padding, nil })
@@ -153,8 +157,6 @@ func (server *Server) serveConnection(accepted net.Conn) {
 	tlsConfig := server.getTLSConfig()
 	socket.identity = tlsConfig.identity
 	connection := newConnection(socket, tls.Server(socket, tlsConfig.Config))
-	server.connectionCount.Add(1)
-	defer server.connectionCount.Add(-1)
 	defer connection.abandonBursts()
 	// A second Close of a socket returns before the first has closed its descriptor, and Server.Close must not.
 	closeConnection := sync.OnceFunc(connection.Close)
@@ -167,6 +169,10 @@ func (server *Server) serveConnection(accepted net.Conn) {
 	}()
 	socket.readTimeout, socket.writeTimeout = progressTimeout, progressTimeout
 	err := server.sendHello(connection)
+	if err == nil {
+		server.getConnectionCount(socket.peer).Add(1)
+		defer server.getConnectionCount(socket.peer).Add(-1)
+	}
 	ctx := context.WithValue(qos.WithClass(socket.lifetime, socket.class), socketKey{}, socket)
 	for call := (&incomingCall{connection: connection}); err == nil; {
 		err = server.serveRequest(ctx, call)
@@ -174,8 +180,17 @@ func (server *Server) serveConnection(accepted net.Conn) {
 	slog.Debug("a connection ended", "caller", accepted.RemoteAddr(), "error", err)
 }
 
+// getConnectionCount returns the count that maxAcceptedCount limits for caller. All storage nodes call the metadata
+// servers when their probes are late, which must not close the connections that those probes need.
+func (server *Server) getConnectionCount(caller *Caller) *atomic.Int64 {
+	if caller.HasOnlyRole(RoleStorage) {
+		return &server.storageConnectionCount
+	}
+	return &server.otherConnectionCount
+}
+
 func (server *Server) sendHello(connection *connection) error {
-	if err := connection.tls.Handshake(); err != nil {
+	if err := connection.runHandshake(server.handshakes, false); err != nil {
 		return err
 	}
 	if connection.tls.ConnectionState().NegotiatedProtocol == greetingProtocol {
@@ -215,7 +230,7 @@ func (server *Server) serveRequest(ctx context.Context, call *incomingCall) erro
 		return err
 	}
 	lastFlags := flagLast
-	if server.connectionCount.Load() > maxAcceptedCount || connection.socket.isSuperseded() {
+	if server.getConnectionCount(connection.socket.peer).Load() > maxAcceptedCount || connection.socket.isSuperseded() {
 		lastFlags |= flagClose
 	}
 	if err := server.lifetime.Err(); err != nil {

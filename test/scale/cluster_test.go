@@ -78,7 +78,7 @@ func startCluster(tb testing.TB, options clusterOptions) *scaleCluster {
 	require.NoError(tb, err)
 	tb.Cleanup(ports.Close)
 	c := &scaleCluster{clusterOptions: options, tb: tb, directory: tb.TempDir(), port: ports.BasePort}
-	// All nodes and this process share one certificate.
+	// This process and the nodes without the storage role share one certificate.
 	holder := config.Server{
 		Name: holderName, Roles: []config.Role{
 			config.RoleStorage, config.RoleMetadata, config.RoleGateway, config.RoleAdmin,
@@ -93,6 +93,9 @@ func startCluster(tb testing.TB, options clusterOptions) *scaleCluster {
 	c.client = mapclient.New(rpc.NewClient(credentials, &rpc.Meter{}), c.settings.Seeds)
 	tb.Cleanup(c.client.RPC.Close)
 	c.gateway = object.NewStore(c.client, 0)
+	require.NoError(tb, runOnAllCores(options.rackCount, func(index int) error {
+		return config.IssueCredentials(c.directory, c.listRackNodes(index))
+	}))
 	c.runAsAdmin("start-s", func(ctx context.Context, client *admin.Client) error {
 		request := configadmin.InitRequest{
 			Settings: metadata.NewDefaultSettings(), AccessKey: accessKey, SecretKey: secretKey,
@@ -136,9 +139,13 @@ func (c *scaleCluster) addServers(serverCount int) {
 func (c *scaleCluster) listRackNodes(rackIndex int) []config.Server {
 	nodes := make([]config.Server, c.storageNodesPerRack)
 	for index := range nodes {
-		address := fmt.Sprintf("127.%d.%d.%d:%d", 100+index/250, rackIndex, index%250+1, c.port)
+		host := fmt.Sprintf("127.%d.%d.%d", 100+index/250, rackIndex, index%250+1)
+		address := fmt.Sprint(host, ":", c.port)
 		nodes[index] = c.newNode(fmt.Sprintf("r%d-n%d", rackIndex, index), rackIndex, config.RoleStorage, address)
 		nodes[index].Cohort = formatCohortName(index % c.cohortCount)
+		// From one source address, the nodes would run out of ports.
+		nodes[index].SourceAddress = host
+		nodes[index].CredentialsFile = config.GetCredentialsPath(c.directory, nodes[index].Name)
 	}
 	return nodes
 }
