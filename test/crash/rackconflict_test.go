@@ -56,7 +56,9 @@ func TestWritesSurviveTheRackOfAnUnconfirmedNode(t *testing.T) {
 	require.Len(t, rackNodes, 4)
 	_, holders := c.locateRowHolders(objects[0])
 	require.NotContains(t, holders, moved)
-	require.False(t, c.getStatus().IsHealthy)
+	status := c.getStatus()
+	require.False(t, status.IsHealthy)
+	require.Contains(t, fmt.Sprint(status.Warnings), "meanwhile it counts as down")
 
 	_, _, err := c.admin.ConfirmLabels(c.ctx, cluster.NodeSelector{Names: []string{moved.settings.Name}})
 	require.NoError(t, err)

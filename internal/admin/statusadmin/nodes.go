@@ -69,6 +69,9 @@ func (status *Status) addLabelWarnings(clusterMap *cluster.Map) {
 		if rack := node.UnconfirmedLabels.Rack; !cluster.IsSameRack(rack, node.Rack) {
 			warning += fmt.Sprintf("; if it is in rack %s, data may not survive the loss of that rack until then", rack)
 		}
+		if node.DownReason == cluster.RackConflict {
+			warning += "; meanwhile it counts as down"
+		}
 		status.Warnings = append(status.Warnings, warning)
 	}
 	for host, nodes := range clusterMap.GroupHostsInSeveralRacks() {
