@@ -25,13 +25,21 @@ type Broker struct {
 // memberRecord follows from a member's valid reports. Its times are elapsed times of the broker.
 type memberRecord struct {
 	echoedAt, answeredAt time.Duration
-	streams              [streamCount]struct {
-		capRate int64
-		// pendingBytes includes the reservations since the last report.
-		pendingBytes, controlBytes int
-		busyUntil                  time.Duration
-	}
+	streams              [streamCount]streamRecord
 }
+
+type streamRecord struct {
+	capRate int64
+	// pendingBytes includes the reservations since the last report.
+	pendingBytes, controlBytes int
+	busyUntil                  time.Duration
+	// A reservation of waitingBytes has been refused since waitingSince. It counts as abandoned from waitingUntil.
+	waitingBytes               int
+	waitingSince, waitingUntil time.Duration
+}
+
+// retryTimeout is how much later than advised a member may repeat a refused reservation and keep its position.
+const retryTimeout = 50 * time.Millisecond
 
 // NewBroker returns a broker without members.
 func NewBroker() *Broker {
@@ -78,12 +86,34 @@ func (broker *Broker) answerReport(request report) (reply, error) {
 	case dialRequest:
 		answer.Delay = limiter.TakeDialTurn(streams[burst.StreamIndex].class)
 	case reservationRequest:
-		answer.Delay = limiter.GetRetryDelay(burst.ByteCount, totals[burst.StreamIndex].pendingBytes)
-		if answer.Delay == 0 {
-			requester.pendingBytes += burst.ByteCount
-		}
+		answer.Delay = broker.reserveBurstLocked(requester, burst, totals[burst.StreamIndex].pendingBytes, now)
 	}
 	return answer, nil
+}
+
+// reserveBurstLocked returns 0 if burst fits, and otherwise the time until it fits behind the bursts that were refused
+// before it. With one retry time for all waiting members, each admitted burst would cost a call of every one of them.
+func (broker *Broker) reserveBurstLocked(
+	requester *streamRecord, burst burstRequest, pendingBytes int, now time.Duration,
+) time.Duration {
+	limiter := &broker.limiters[burst.StreamIndex]
+	if limiter.GetRetryDelay(burst.ByteCount, pendingBytes) == 0 {
+		requester.pendingBytes, requester.waitingUntil = requester.pendingBytes+burst.ByteCount, 0
+		return 0
+	}
+	if now >= requester.waitingUntil {
+		requester.waitingSince = now
+	}
+	for _, member := range broker.members {
+		other := &member.streams[burst.StreamIndex]
+		if now < other.waitingUntil && other.waitingSince < requester.waitingSince {
+			pendingBytes += other.waitingBytes
+		}
+	}
+	// The window may have drained since the first call, and a delay of 0 would grant the reservation.
+	delay := max(time.Microsecond, limiter.GetRetryDelay(burst.ByteCount, pendingBytes))
+	requester.waitingBytes, requester.waitingUntil = burst.ByteCount, now+delay+retryTimeout
+	return delay
 }
 
 func (broker *Broker) recordReportLocked(request report, now time.Duration) *memberRecord {

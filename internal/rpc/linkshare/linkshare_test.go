@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -11,6 +12,8 @@ import (
 
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/qos"
+	"restripe/internal/base/topology"
+	"restripe/internal/rpc"
 )
 
 func TestBusyNodesUseTheCapOfTheirHost(t *testing.T) {
@@ -93,6 +96,43 @@ func TestNodesOfAHostShareItsDialRate(t *testing.T) {
 			assert.InDelta(t, expectedRate, dialCount.Load(), 3, "%d busy nodes", busyCount)
 		})
 	}
+}
+
+func TestWaitingMembersRetryInTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const memberCount, burstCount, burstBytes = 5, 100, 100 << 10
+		broker := NewBroker()
+		sendReport := func(node topology.NodeID, byteCount int, crossings []rpc.Crossing) time.Duration {
+			request := report{
+				Node: node, Echo: brokerTime{Incarnation: broker.incarnation, Elapsed: time.Since(broker.startedAt)},
+				Burst: burstRequest{ByteCount: byteCount, Kind: reservationRequest},
+			}
+			request.Loads[0] = rpc.Load{CapRate: burstCount * burstBytes / memberCount, Crossings: crossings}
+			answer, err := broker.answerReport(request)
+			require.NoError(t, err)
+			return answer.Delay
+		}
+		for node := range topology.NodeID(memberCount) {
+			sendReport(node, 0, nil)
+		}
+		// These fill the window, and one expires every 10 ms.
+		var crossings []rpc.Crossing
+		for index := range time.Duration(burstCount) {
+			crossings = append(crossings, rpc.Crossing{ByteCount: burstBytes, Lifetime: index * time.Second / burstCount})
+		}
+		sendReport(0, 0, crossings)
+		var retryTimes [memberCount]time.Time
+		for node := range topology.NodeID(memberCount) {
+			time.Sleep(time.Microsecond)
+			delay := sendReport(node, burstBytes, nil)
+			require.Positive(t, delay)
+			retryTimes[node] = time.Now().Add(delay)
+		}
+		for node := range topology.NodeID(memberCount) {
+			time.Sleep(time.Until(retryTimes[node]))
+			assert.Zero(t, sendReport(node, burstBytes, nil), "the first retry of member %d", node)
+		}
+	})
 }
 
 func TestBrokerRefusesInvalidRequests(t *testing.T) {
