@@ -18,6 +18,7 @@ MODES = ("wave", "pause", "bursts")
 PERIOD_SECONDS = 15
 # The start of a period has the collection of jobs or the slow start, and is not measured.
 TRANSITION_SECONDS = 5
+MIN_MEASURED_SECONDS = 4
 BURST_BYTE_COUNT, STEADY_CAP_SHARE = 232 << 10, 0.85
 SLOW_READ_MS = 50
 
@@ -42,7 +43,7 @@ def alternate_wave(machine, seconds):
         time.sleep(max(0, end_time - 1 - time.time()))
         if json.loads(machine.run_restripe("convert", "status", "--json"))["progress_fraction"] > 0.9:
             break
-        if run_time + PERIOD_SECONDS <= start_time < end_time:
+        if run_time + PERIOD_SECONDS <= start_time <= end_time - MIN_MEASURED_SECONDS:
             machine.append_record("periods", run_time=run_time, mode=mode, start_time=start_time, end_time=end_time)
     machine.run_restripe("convert", "resume")
     machine.try_restripe("convert", "cancel")
@@ -74,12 +75,24 @@ def run_paired_split(machine, options):
         receive_bursts(machine, options.seconds)
 
 
+def compare_periods(ranges, pause_ranges, get_latencies):
+    """Returns the median, over all gateways and ranges, of GET p99 divided by that of the nearest of pause_ranges."""
+    def list_percentiles(start, end):
+        return [entry.get_percentile(99) for entry in get_latencies("get", range(start, end).__contains__)]
+    ratios = []
+    for start, end in ranges if pause_ranges else []:
+        nearest = min(pause_ranges, key=lambda pause: abs(pause[1] - end))
+        ratios += [p99 / pause_p99 for p99, pause_p99 in zip(list_percentiles(start, end), list_percentiles(*nearest))]
+    return statistics.median([ratio for ratio in ratios if not math.isnan(ratio)] or [math.nan])
+
+
 def print_periods(periods, breakdown, get_latencies):
-    """get_latencies(operation, is_selected) returns the Latencies of each gateway. Returns the p99 by run and mode."""
-    groups, rows, percentiles = collections.defaultdict(list), [], collections.defaultdict(dict)
+    """get_latencies(operation, is_selected) returns the Latencies of each gateway. Returns the ratio of each run."""
+    groups, rows, ratios = collections.defaultdict(list), [], {}
     run_times = sorted({period["run_time"] for period in periods})
     for period in periods:
-        groups[run_times.index(period["run_time"]) + 1, period["mode"]].append((period["start_time"], period["end_time"]))
+        run_number = run_times.index(period["run_time"]) + 1
+        groups[run_number, period["mode"]].append((period["start_time"], period["end_time"]))
     for (run_number, mode), ranges in sorted(groups.items()):
         seconds = {second for start, end in ranges for second in range(start, end)}
         row = [run_number, mode, len(ranges)]
@@ -90,14 +103,16 @@ def print_periods(periods, breakdown, get_latencies):
             slow_share = statistics.median(
                 1 - sum(value <= SLOW_READ_MS for value in entry.successes) / max(1, entry.count) for entry in entries)
             row.append(f"{p50:.0f}, {p99:.0f}, {slow_share:.1%}")
-            if operation == "get":
-                percentiles[run_number][mode] = p99
         for machines in (breakdown.gateways, breakdown.metadata, breakdown.storage):
             shares = (get_mean(machine.get_usage_ratio(field, "total_ticks", start + 1, end - 1)
                                for machine in machines for start, end in ranges)
                       for field in ("busy_ticks", "stolen_ticks"))
             row.append(", ".join(f"{share:.0%}" for share in shares))
-        rows.append(row)
-    print_table(f"Paired periods: p50, p99 and the share over {SLOW_READ_MS} ms of the median gateway; busy and stolen CPU",
-                ["Run", "Mode", "Periods", "GET", "LIST", "Bare TCP", "Gateways", "Metadata", "Storage"], rows)
-    return percentiles
+        ratio = compare_periods(ranges, groups.get((run_number, "pause"), []), get_latencies)
+        rows.append([*row, f"{ratio:.2f}"])
+        if mode == "wave":
+            ratios[run_number] = ratio
+    print_table(f"Paired periods: p50, p99 and share over {SLOW_READ_MS} ms of the median gateway; busy, stolen CPU",
+                ["Run", "Mode", "Periods", "GET", "LIST", "Bare TCP", "Gateways", "Metadata", "Storage",
+                 "GET p99 / nearest pause"], rows)
+    return ratios

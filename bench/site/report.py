@@ -117,10 +117,9 @@ class Report:
     def print_paired_periods(self, breakdown):
         def get_latencies(operation, is_selected):
             return [Latencies(gateway["latencies"].get(operation, {}), is_selected) for gateway in self.gateways]
-        for run_number, p99 in paired.print_periods(self.operator["periods"], breakdown, get_latencies).items():
-            wave, pause = p99.get("wave", math.nan), p99.get("pause", math.nan)
+        for run_number, ratio in paired.print_periods(self.operator["periods"], breakdown, get_latencies).items():
             self.add_verdict(f"Paired run {run_number}: read p99 within {MAX_BASELINE_RATIO} times that of the pauses",
-                             f"{wave:.1f} ms, {wave / pause:.2f}", wave <= MAX_BASELINE_RATIO * pause)
+                             f"{ratio:.2f}", ratio <= MAX_BASELINE_RATIO)
 
     def print_load_levels(self, breakdown):
         rows = []
