@@ -46,7 +46,7 @@ The rest is spread over wake-ups and system calls of 30 processes (the scheduler
 
 The same cluster then had all of this at once, from the start of a split of 159 GiB:
 
-- 2,240 requests a second, the load of the whole site. The metadata servers were busy or stolen for 76% of the time, and one for 93%.
+- 2,240 requests a second, the load of the whole site. The metadata servers were busy or stolen for 76% of the time.
 - The page cache of all storage machines dropped every 5 s.
 - One machine's 30 nodes on 150 disk operations a second in all, another's on 400 and 20 MiB/s, and a third behind 200 Mbit/s and 30 ms.
 - A rack cut off at second 60; a drain, a rebalance, two metadata backups and `gc --wait`.
@@ -61,7 +61,7 @@ The same cluster then had all of this at once, from the start of a split of 159 
 | The split | 639 s. It was at 89% after 390 s and at 98% after 576, and ended 45 s after the disks' limits were lifted |
 
 **The tail was the machine with 5 operations a second per node,** a twentieth of a hard disk. About 280 transfers were queued on it, so inspections, punches and reservations exceeded their timeouts, and up to 464 volumes counted as blocked.
-`status` named its disks, and the work kept advancing. But `node drain --wait` gave up after 570 s on one such volume, which moved a minute later.
+`status` named its disks, and the work kept advancing. But `node drain --wait` gave up after 570 s on one such volume; the drain itself finished later.
 Whether the split would have ended at that speed is unknown. `gc` kept sending rows to that machine.
 
 While the root replaced its lost member, calls that carried its previous lineage were refused once, as designed. `status` then showed about 50 failed sweeps with that cause, which reads like a split brain.

@@ -162,3 +162,8 @@ Nothing was refused or wrong in these phases, the histories were linearizable, a
 | Read p99 is over 50 ms | Slower machines, now on the data path | GET p99 is 1.0 to 1.6 times that of one bare TCP transfer, and LIST's is 23 to 69 ms. No machine is the slowest call of more than an eighth of the slowest reads | A run on physical machines |
 | PUTs of 2 to 3.4 s | Not traced | All gateways, 2 to 3 s after the start of `gc`. One gateway each also had such a PUT in the three splits | |
 | 9 of 289 calls of `status` are incomplete | Slower machines, and the fault | Each lacks nodes or voters that answered late. Two fell between the rack's loss and its detection | |
+
+## The third table
+
+Question: do the new rack order of the ring, the volumes that open without the root and the cancelled moves of `gc` remove the tails of the second table and its slow PUTs, and does the [paired ratio](paired-read-latency.md) hold at full size and through a rack's loss?
+The rack order acts only from 1,320 nodes on, and the stall came from 132 tablets asking one root, so a smaller cluster cannot say.
