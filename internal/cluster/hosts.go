@@ -92,7 +92,7 @@ func updateUnifiedHosts(previous, next *Map, delta Delta) {
 
 // machineIndex has the host names of the storage nodes of each machine.
 type machineIndex struct {
-	// runningNames are those of the running nodes, and allNames also those of the others.
+	// runningNames are those of the running nodes, in order, and allNames also those of the others. Both have repeats.
 	runningNames, allNames map[clock.MachineID][]string
 }
 
@@ -101,9 +101,7 @@ type machineIndex struct {
 func indexMachines(nodes map[topology.NodeID]Node, level release.Level) machineIndex {
 	index := machineIndex{map[clock.MachineID][]string{}, map[clock.MachineID][]string{}}
 	addName := func(names map[clock.MachineID][]string, node Node) {
-		if host := node.GetHost(); !slices.Contains(names[node.Machine], host) {
-			names[node.Machine] = append(names[node.Machine], host)
-		}
+		names[node.Machine] = append(names[node.Machine], node.GetHost())
 	}
 	for _, node := range nodes {
 		if node.Machine != 0 && node.HasRole(config.RoleStorage) && node.IsRunning() {
@@ -112,6 +110,9 @@ func indexMachines(nodes map[topology.NodeID]Node, level release.Level) machineI
 	}
 	if level < release.Level5 || len(index.runningNames) < 2 {
 		return machineIndex{}
+	}
+	for _, names := range index.runningNames {
+		slices.Sort(names)
 	}
 	for _, node := range nodes {
 		if node.Machine != 0 && node.HasRole(config.RoleStorage) && node.State != NodeReplaced &&
@@ -126,10 +127,13 @@ func indexMachines(nodes map[topology.NodeID]Node, level release.Level) machineI
 // that defines the node's host. Another machine may have it. The result is "" for any other node.
 func (index machineIndex) findCurrentName(node Node) string {
 	names := index.runningNames[node.Machine]
-	if node.Host != "" || node.IsRunning() || len(names) == 0 || slices.Contains(names, node.GetHost()) {
+	if node.Host != "" || node.IsRunning() || len(names) == 0 {
 		return ""
 	}
-	return slices.Min(names)
+	if _, hasName := slices.BinarySearch(names, node.GetHost()); hasName {
+		return ""
+	}
+	return names[0]
 }
 
 // unifyHostNames maps all names of each host that has several to the least of them. A node's host and its FormerHost
@@ -160,7 +164,7 @@ func unifyHostNames(nodes map[topology.NodeID]Node, level release.Level, machine
 			declaredHosts[key] = append(declaredHosts[key], node.Host)
 		}
 	}
-	unified := map[string]string{}
+	unified, isJoined := hostUnion{}, map[clock.MachineID]bool{}
 	for _, node := range nodes {
 		// The name of a lost node may have passed to another machine.
 		isOtherMachine := func(machine clock.MachineID) bool { return machine != node.Machine }
@@ -171,20 +175,37 @@ func unifyHostNames(nodes map[topology.NodeID]Node, level release.Level, machine
 		key := machineHost{node.Machine, node.GetHost()}
 		otherNames := newHosts[key]
 		if node.Host == "" && node.HasRole(config.RoleStorage) {
-			otherNames = slices.Concat(otherNames, declaredHosts[key], machines.allNames[node.Machine])
+			otherNames = slices.Concat(otherNames, declaredHosts[key])
+			// These names include the node's, so one node joins them for all.
+			if !isJoined[node.Machine] {
+				otherNames, isJoined[node.Machine] = append(otherNames, machines.allNames[node.Machine]...), true
+			}
 		}
 		for _, newHost := range otherNames {
-			first, second := cmp.Or(unified[newHost], newHost), cmp.Or(unified[node.GetHost()], node.GetHost())
-			if first == second {
-				continue
-			}
-			unified[first], unified[second] = min(first, second), min(first, second)
-			for name, least := range unified {
-				unified[name] = unified[least]
-			}
+			unified.joinNames(newHost, node.GetHost())
 		}
 	}
+	for name := range unified {
+		unified[name] = unified.findLeastName(name)
+	}
 	return unified
+}
+
+// hostUnion maps each name of a host that has several to a lesser one, and the least to itself.
+type hostUnion map[string]string
+
+func (union hostUnion) findLeastName(name string) string {
+	if lesser := union[name]; lesser != "" && lesser != name {
+		union[name] = union.findLeastName(lesser)
+		return union[name]
+	}
+	return name
+}
+
+func (union hostUnion) joinNames(first, second string) {
+	if first, second = union.findLeastName(first), union.findLeastName(second); first != second {
+		union[first], union[second] = min(first, second), min(first, second)
+	}
 }
 
 // isCountedInRack reports whether the node's rack decides where shards or voters are placed.
