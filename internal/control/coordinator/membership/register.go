@@ -3,6 +3,7 @@ package membership
 import (
 	"context"
 	"errors"
+	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -126,17 +127,57 @@ func (r *Registrar) registerNodes(ctx context.Context, peers []applicant) (regis
 	}
 	startedAt := time.Now()
 	r.monitor.ProbeApplicants(ctx, clusterMap, nodes, liveness.ProbeTimeout+liveness.RoundTimeout)
-	var failures nodeErrors
+	failures, err := r.admissions.SubmitRequest(ctx, probedApplicants{peers, startedAt}, r.admitApplicants)
+	for _, peer := range peers {
+		if failure := failures[peer]; failure != nil {
+			refusals[peer.Address] = failure
+		}
+	}
+	return registrationResults{clusterMap.InitializationID, refusals}, err
+}
+
+// probedApplicants holds the nodes of one call, whose probes have started at or after probedAt.
+type probedApplicants struct {
+	peers    []applicant
+	probedAt time.Time
+}
+
+// admissionErrors holds the errors of those nodes of a batch that had one.
+type admissionErrors map[applicant]*errkind.Encoded
+
+// admitApplicants commits the calls of all relays together, because each edit and each new map visit all nodes.
+func (r *Registrar) admitApplicants(ctx context.Context, calls []probedApplicants) (failures admissionErrors, err error) {
 	err = r.monitor.EditWithEvidence(ctx, func(editor mapstore.Editor, evidence liveness.Evidence) {
-		failures = maps.Clone(refusals)
+		failures = admissionErrors{}
 		holders := mapstore.IndexNameHolders(editor.Map)
-		for _, peer := range peers {
-			if err := registerPeer(editor, evidence, holders, peer, startedAt); err != nil {
-				failures[peer.Address] = errkind.EncodeError(err)
+		for peer, probedAt := range listDistinctApplicants(calls) {
+			if err := registerPeer(editor, evidence, holders, peer, probedAt); err != nil {
+				failures[peer] = errkind.EncodeError(err)
 			}
 		}
 	})
-	return registrationResults{clusterMap.InitializationID, failures}, err
+	return failures, err
+}
+
+// listDistinctApplicants yields each node once, with its latest probedAt. A new node that has repeated its call would
+// otherwise find its name held by its own claim, and exit with ErrUnformattedNode.
+func listDistinctApplicants(calls []probedApplicants) iter.Seq2[applicant, time.Time] {
+	return func(yield func(applicant, time.Time) bool) {
+		probeTimes := map[applicant]time.Time{}
+		for _, call := range calls {
+			for _, peer := range call.peers {
+				probeTimes[peer] = slices.MaxFunc([]time.Time{probeTimes[peer], call.probedAt}, time.Time.Compare)
+			}
+		}
+		for _, call := range calls {
+			for _, peer := range call.peers {
+				probedAt, isFirst := probeTimes[peer]
+				if delete(probeTimes, peer); isFirst && !yield(peer, probedAt) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // registerPeer records peer as up if it has answered a probe since probedAt, and may have its name.

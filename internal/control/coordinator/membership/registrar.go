@@ -8,6 +8,7 @@ import (
 	"context"
 	"time"
 
+	"restripe/internal/base/coalesce"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster/mapclient"
 	"restripe/internal/control/coordinator/liveness"
@@ -24,9 +25,10 @@ type RepairObserver interface {
 
 // Registrar admits and purges nodes, and places tablets, during one term.
 type Registrar struct {
-	root    mapstore.Root
-	monitor *liveness.Monitor
-	repairs RepairObserver
+	root       mapstore.Root
+	monitor    *liveness.Monitor
+	repairs    RepairObserver
+	admissions coalesce.Batcher[probedApplicants, admissionErrors]
 	// balancedVersion belongs to balanceReplicas, and bootstrappedAt to createTablets.
 	balancedVersion uint64
 	bootstrappedAt  map[tablet.ID]time.Time
