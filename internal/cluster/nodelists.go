@@ -12,7 +12,7 @@ func (node Node) isServingStorage() bool { return node.IsUpStorage() && node.IsI
 func (current *Map) ListServingStorage() []topology.NodeID {
 	type key struct{}
 	return DeriveFromMembership(current, key{}, func() []topology.NodeID {
-		return ListNodeIDs(current.ListNodes(Node.isServingStorage))
+		return current.SelectNodeIDs(Node.isServingStorage)
 	})
 }
 

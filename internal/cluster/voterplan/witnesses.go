@@ -31,18 +31,15 @@ func ListRootWitnesses(current *cluster.Map) []topology.Peer {
 
 func selectRootWitnesses(current *cluster.Map) (witnesses []topology.Peer) {
 	root := current.Tablets[metadata.RootTablet]
-	nodes := slices.Concat(
-		current.ListNodes(func(node cluster.Node) bool {
-			return !node.State.NeedsRebuild() && !root.HasMember(node.ID)
-		}),
-		current.ListNodes(func(node cluster.Node) bool {
-			return !node.State.NeedsRebuild() && root.HasMember(node.ID)
-		}),
-	)
+	ids := current.SelectNodeIDs(func(node cluster.Node) bool { return !node.State.NeedsRebuild() })
 	rackCounts, indexesInRack := map[string]int{}, map[topology.NodeID]int{}
-	for _, node := range nodes {
-		witnesses, indexesInRack[node.ID] = append(witnesses, node.GetPeer()), rackCounts[node.Rack]
-		rackCounts[node.Rack]++
+	for _, isMember := range []bool{false, true} {
+		for _, id := range ids {
+			if rack := current.Nodes[id].Rack; rackCounts[rack] < maxRootWitnessCount && root.HasMember(id) == isMember {
+				witnesses, indexesInRack[id] = append(witnesses, current.Nodes[id].GetPeer()), rackCounts[rack]
+				rackCounts[rack]++
+			}
+		}
 	}
 	slices.SortStableFunc(witnesses, func(a, b topology.Peer) int {
 		return cmp.Compare(indexesInRack[a.ID], indexesInRack[b.ID])

@@ -342,7 +342,7 @@ func (r *Reporter) addStaleTablet(report *Report, stale StaleTablet) error {
 // quarantine, because they refuse every call that this root has confirmed. The lineage is read after the replies, so it
 // is not stale.
 func (r *Reporter) addLineageRefusals(ctx context.Context, clusterMap *cluster.Map, report *Report) error {
-	heads := r.monitor.ListLineageHeads(clusterMap)
+	heads := maps.Collect(r.monitor.ListLineageHeads(clusterMap))
 	lineage, err := tablet.View(ctx, r.root.Leader, r.ledger.ReadRootLineage)
 	if err != nil {
 		return err

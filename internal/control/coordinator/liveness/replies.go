@@ -2,6 +2,7 @@ package liveness
 
 import (
 	"context"
+	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -110,17 +111,27 @@ func (m *Monitor) listUnconfirmedMembers(
 	return members
 }
 
-// ListLineageHeads returns the head in the latest reply of each node that is up, by name.
-func (m *Monitor) ListLineageHeads(clusterMap *cluster.Map) map[string]storage.Lineage {
-	heads := map[string]storage.Lineage{}
+// ListLineageHeads yields the name and the head of each node that is up, from its latest reply at the time of the call.
+func (m *Monitor) ListLineageHeads(clusterMap *cluster.Map) iter.Seq2[string, storage.Lineage] {
+	type namedReply struct {
+		name  string
+		reply *ProbeReply
+	}
 	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	replies := make([]namedReply, 0, len(m.observations))
 	for id, seen := range m.observations {
-		if node, isListed := clusterMap.Nodes[id]; isListed && node.State == cluster.NodeUp && seen.reply != nil {
-			heads[node.Name] = seen.reply.LineageHead
+		if seen.reply != nil && clusterMap.Nodes[id].State == cluster.NodeUp {
+			replies = append(replies, namedReply{clusterMap.Nodes[id].Name, seen.reply})
 		}
 	}
-	m.mutex.Unlock()
-	return heads
+	return func(yield func(string, storage.Lineage) bool) {
+		for _, named := range replies {
+			if !yield(named.name, named.reply.LineageHead) {
+				return
+			}
+		}
+	}
 }
 
 // ListUnansweredNodes returns those of nodes that have not answered since a time.

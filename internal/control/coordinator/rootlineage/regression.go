@@ -31,7 +31,7 @@ func reportRegression(editor mapstore.Editor, claim fencing.LineageClaim) error 
 }
 
 // IsRefusedByMajority counts only those of heads that have a token.
-func IsRefusedByMajority(lineage storage.Lineage, heads map[string]storage.Lineage) bool {
+func IsRefusedByMajority(lineage storage.Lineage, heads iter.Seq2[string, storage.Lineage]) bool {
 	refusalCount, acceptanceCount := 0, 0
 	for _, head := range heads {
 		if !lineage.Extends(head) {
