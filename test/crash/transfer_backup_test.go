@@ -2,6 +2,7 @@ package crash
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -204,6 +205,95 @@ func TestBackupExportsAHomeAgainAfterACompletion(t *testing.T) {
 	require.NoError(t, c.admin.ReleaseQuarantine(c.ctx))
 	c.removeBucket(c.bucket)
 	c.requireEmptyDisks()
+}
+
+// F762. Each of two tablets commits an upload with parts in the other directly before each of its exports.
+func TestBackupEndsWhileCompletionsContinue(t *testing.T) {
+	const first, last tablet.ID = 1, 24
+	const uploadCount = 20
+	c := startTransferCluster(t, func(settings *metadata.Settings) { settings.TabletCount = int(last) })
+	other := &transferCluster{testCluster: c.testCluster, core: c.core, bucket: "other"}
+	require.NoError(t, c.core.MakeBucket(c.ctx, other.bucket, minio.MakeBucketOptions{}))
+	content, directory := []byte("content"), filepath.Join(t.TempDir(), "backup")
+	var completions sync.WaitGroup
+	newHook := func(c *transferCluster, home, owner tablet.ID) func() {
+		c.moveBucketTo(home)
+		var uploadIDs []string
+		for index := range uploadCount {
+			uploadIDs = append(uploadIDs, c.createUpload(fmt.Sprint(index)))
+		}
+		c.moveBucketTo(owner)
+		var mutex sync.Mutex
+		wasEmpty := false
+		return func() {
+			mutex.Lock()
+			defer mutex.Unlock()
+			info, err := os.Stat(filepath.Join(directory, fmt.Sprintf("tablet-%d.v1", owner)))
+			isEmpty := err == nil && info.Size() == 0
+			isStarting := isEmpty && !wasEmpty
+			if wasEmpty = isEmpty; !isStarting || len(uploadIDs) == 0 {
+				return
+			}
+			key, uploadID, isDone := fmt.Sprint(uploadCount-len(uploadIDs)), uploadIDs[0], make(chan struct{})
+			uploadIDs = uploadIDs[1:]
+			completions.Go(func() {
+				defer close(isDone)
+				part, err := c.sendPart(key, uploadID, 1, bytes.NewReader(content), len(content))
+				assert.NoError(t, err)
+				ctx, cancel := context.WithTimeout(c.ctx, suspension.Duration/2)
+				defer cancel()
+				_, err = c.core.CompleteMultipartUpload(ctx, c.bucket, key, uploadID, []minio.CompletePart{part},
+					minio.PutObjectOptions{})
+				assert.NoError(t, err)
+			})
+			// A paused completion waits for this export.
+			select {
+			case <-isDone:
+			case <-time.After(500 * time.Millisecond):
+			}
+		}
+	}
+	completeInLast, completeInFirst := newHook(c, first, last), newHook(other, last, first)
+	_, err := c.admin.BackUpMetadata(hookContext{c.ctx, func() { completeInFirst(); completeInLast() }}, directory)
+	completions.Wait()
+	require.NoError(t, err)
+	c.wipeMetadata()
+	c.restoreMetadata(directory)
+	for _, restored := range []*transferCluster{c, other} {
+		keys := restored.listKeys("")
+		require.NotEmpty(t, keys)
+		for _, key := range keys {
+			restored.requireContent(key, minio.GetObjectOptions{}, content)
+		}
+	}
+}
+
+func TestPausedCompletionWaitsForItsResumption(t *testing.T) {
+	c := startTransferCluster(t, keepSettings)
+	uploadID := c.createUpload("key")
+	parts := []minio.CompletePart{c.putPart("key", uploadID, 1, []byte("content"))}
+	c.moveBucket()
+	updateSuspensions := func(actions ...suspension.Action) {
+		for _, action := range actions {
+			for _, id := range c.syncMap().ListObjectTablets() {
+				_, err := suspension.Update.Call(c.ctx, c.client.Router, id, suspension.Request{Action: action})
+				require.NoError(t, err)
+			}
+		}
+	}
+	pausedAt, completedAt := time.Now(), make(chan time.Time, 1)
+	updateSuspensions(suspension.Begin, suspension.PauseCommits, suspension.Renew)
+	go func() {
+		_, err := c.core.CompleteMultipartUpload(c.ctx, c.bucket, "key", uploadID, parts, minio.PutObjectOptions{})
+		assert.NoError(t, err)
+		completedAt <- time.Now()
+	}()
+	time.Sleep(500 * time.Millisecond)
+	// On a slow machine the pause may have expired, which takes 5 s.
+	resumedAt := pausedAt.Add(min(time.Since(pausedAt), 4*time.Second))
+	updateSuspensions(suspension.ResumeCommits)
+	require.True(t, (<-completedAt).After(resumedAt))
+	c.requireContent("key", minio.GetObjectOptions{}, []byte("content"))
 }
 
 func TestRestoreOfForeignContentsThatWereDeleted(t *testing.T) {

@@ -23,8 +23,7 @@ const (
 )
 
 var shouldRunScripts = flag.Bool("open-bugs", false,
-	"run the scripts, as root, with python3, boto3, nft, ip, strace, faketime and weed; "+
-		"F762 needs the binary of the third release in OLD_RESTRIPE_BINARY")
+	"run the scripts, as root, with python3, boto3, nft, ip, strace and faketime")
 
 func TestOpenBugs(t *testing.T) {
 	if !*shouldRunScripts {

@@ -4,6 +4,7 @@ package suspension
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"restripe/internal/base/errkind"
@@ -18,9 +19,17 @@ const Update tablet.Method[Request, struct{}] = "metadata.UpdateSuspension"
 // ErrSuspended means that a backup is running. The request has had no effect.
 const ErrSuspended errkind.Kind = "suspended"
 
+// ErrPaused means that a backup has paused the commits of foreign contents. It has no errkind.Kind, so that it does not
+// become the stored outcome of the request.
+var ErrPaused = errors.New("a backup of the metadata is opening its snapshots")
+
 // Duration is how long a suspension lasts without a renewal. Safety does not depend on it: the transaction
 // that overrides a suspension also deletes it, which fails the backup.
 const Duration = time.Minute
+
+// maxPauseDuration ends a pause of commits without ResumeCommits, well within the deadline of a waiting call. Safety
+// does not depend on it, because a backup compares its snapshots.
+const maxPauseDuration = 5 * time.Second
 
 // suspensionTable has a record for each running backup, in the root and in every object tablet.
 const suspensionTable table.Table[lease] = 0x93
@@ -30,6 +39,8 @@ func IsRecordKey(key []byte) bool { return suspensionTable.HasKey(key) }
 
 type lease struct {
 	RenewedAt time.Time `cbor:"1,keyasint"`
+	// PausedAt is the time of PauseCommits, or zero after ResumeCommits.
+	PausedAt time.Time `cbor:"2,keyasint,omitzero"`
 }
 
 // isExpired also holds for the record of a clock that was far ahead.
@@ -40,11 +51,14 @@ func (record lease) isExpired(now time.Time, duration time.Duration) bool {
 // Action is a step of a suspension.
 type Action uint8
 
-// Renew and End fail with errkind.Conflict if the suspension has been overridden.
+// All actions but Begin fail with errkind.Conflict if the suspension has been overridden.
 const (
 	Begin Action = iota
 	Renew
 	End
+	// PauseCommits delays the commits of foreign contents until ResumeCommits. Both need release.Level5.
+	PauseCommits
+	ResumeCommits
 )
 
 // Request applies Action to the suspension of one backup.
@@ -55,16 +69,24 @@ type Request struct {
 
 // ApplyRequest is the transaction of Update.
 func ApplyRequest(transaction *tablet.Transaction, request Request) (struct{}, error) {
-	version, err := suspensionTable.GetVersion(transaction, request.Backup[:])
+	record, exists, err := suspensionTable.Get(transaction, request.Backup[:])
 	switch {
 	case err != nil:
-	case version == 0 && request.Action != Begin:
+	case !exists && request.Action != Begin:
 		err = errkind.Conflict.Errorf(
 			"transfers have resumed, because their suspension was not renewed for %s", Duration)
 	case request.Action == End:
 		suspensionTable.Delete(transaction, request.Backup[:])
 	default:
-		suspensionTable.Put(transaction, request.Backup[:], lease{transaction.GetTime()})
+		record.RenewedAt = transaction.GetTime()
+		switch request.Action {
+		case PauseCommits:
+			record.PausedAt = record.RenewedAt
+		case ResumeCommits:
+			record.PausedAt = time.Time{}
+		default:
+		}
+		suspensionTable.Put(transaction, request.Backup[:], record)
 	}
 	return struct{}{}, err
 }
@@ -76,6 +98,16 @@ func RequireUnsuspended(transaction *tablet.Transaction) error {
 			return false, ErrSuspended.Errorf("a backup of the metadata is running")
 		}
 		suspensionTable.Delete(transaction, row.Key)
+		return true, nil
+	})
+}
+
+// RequireUnpaused fails with ErrPaused between PauseCommits and ResumeCommits.
+func RequireUnpaused(transaction *tablet.Transaction) error {
+	return suspensionTable.Scan(transaction, table.Span{}, func(row table.Row[lease]) (bool, error) {
+		if pausedAt := row.Record.PausedAt; !pausedAt.IsZero() && transaction.GetTime().Sub(pausedAt).Abs() < maxPauseDuration {
+			return false, ErrPaused
+		}
 		return true, nil
 	})
 }
