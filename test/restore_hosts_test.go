@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"regexp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -27,9 +28,10 @@ func TestRestoreOntoANewHostFindsLaterNodes(t *testing.T) {
 	c.setRoles(name, config.RoleStorage)
 	c.startNodes(name)
 	c.waitUntilRegistered(name)
-	hostDirectory := filepath.Join(c.directory, "hosts", name)
-	require.NoError(t, os.MkdirAll(hostDirectory, 0o700))
-	require.NoError(t, os.Link(c.getPath(name, ".yaml"), filepath.Join(hostDirectory, name+".yaml")))
+	waitUntil(t, "another node has stored the join", func() bool {
+		content, err := os.ReadFile(filepath.Join(c.nodes[c.storageNames[0]].Directory, "protection.json"))
+		return err == nil && regexp.MustCompile(fmt.Sprintf(`"storage_join_count": ?%d\b`, len(c.storageNames))).Match(content)
+	})
 
 	c.killNodes(append([]string{seed}, c.gatewayNames...)...)
 	moved := c.nodes[seed]
@@ -39,6 +41,12 @@ func TestRestoreOntoANewHostFindsLaterNodes(t *testing.T) {
 	c.setAdminSeeds(seed)
 	c.replaceDisks(seed)
 	c.startNodes(seed)
-	output := c.runAdminCommand("metadata", "restore", backupDirectory, "--risk-losing-writes", "--json")
+	arguments := []string{"metadata", "restore", backupDirectory, "--risk-losing-writes", "--max-missing-nodes", "0", "--json"}
+	requireFailure(t, c.newAdminCommand(arguments...), "1 of the storage nodes that joined after the backup")
+
+	hostDirectory := filepath.Join(c.directory, "hosts", name)
+	require.NoError(t, os.MkdirAll(hostDirectory, 0o700))
+	require.NoError(t, os.Link(c.getPath(name, ".yaml"), filepath.Join(hostDirectory, name+".yaml")))
+	output := c.runAdminCommand(arguments...)
 	require.Equal(t, len(c.storageNames)+1, decodeJSON[backup.RestoreReport](t, output).NodeCount)
 }

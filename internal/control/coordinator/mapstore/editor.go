@@ -99,6 +99,7 @@ func ApplyEdit(base *cluster.Map, transaction *tablet.Transaction, edit func(Edi
 	err := edit(editor)
 	if err == nil {
 		recordFormerHosts(editor)
+		countStorageJoins(editor)
 		updateProtection(editor)
 	}
 	return err

@@ -71,6 +71,20 @@ func (editor Editor) revokeFormerRoles(node, next cluster.Node) {
 	editor.PutConfig(changed)
 }
 
+// countStorageJoins ends every edit. It omits the nodes that a restore has surveyed, because that adopts their count.
+func countStorageJoins(editor Editor) {
+	next := editor.changes.config
+	for id, node := range editor.changes.nodes {
+		if next.FormatVersion >= release.Level5 && node.IsJoinedStorage() && !editor.Nodes[id].IsJoinedStorage() &&
+			node.SurveyedEpoch == editor.Nodes[id].SurveyedEpoch {
+			next.StorageJoinCount++
+		}
+	}
+	if next.StorageJoinCount != editor.changes.config.StorageJoinCount {
+		editor.PutConfig(next)
+	}
+}
+
 // spaceChangeFraction is the relative change of free space that is worth a new map version.
 const spaceChangeFraction = 8
 

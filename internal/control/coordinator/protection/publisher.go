@@ -1,5 +1,5 @@
-// Package protection has every node store the failure domain, the revoked certificates, the restrictions of access
-// and the format levels, so that the restore of an older backup cannot revert them.
+// Package protection has every node store the failure domain, the revoked certificates, the restrictions of access,
+// the number of joins and the format levels, so that the restore of an older backup cannot revert them.
 //
 // A format level becomes active only after every node that is up has stored that it is required.
 package protection
@@ -47,6 +47,8 @@ const (
 	protectionCheckInterval = 100 * time.Millisecond
 	// protectionTimeout ends the wait for one node. A write to a slow disk continues, and the next call confirms it.
 	protectionTimeout = 5 * time.Second
+	// joinIntervalPerNode limits the records that a series of joins rewrites to 500 a second.
+	joinIntervalPerNode = 2 * time.Millisecond
 )
 
 // ApplyFailureDomain is the edit of SetFailureDomain.
@@ -75,10 +77,13 @@ type recipient struct {
 type protectionReceipt struct {
 	version   cluster.ProtectionVersion
 	nodeEpoch uint64
+	joinCount uint64
 }
 
-func newProtectionReceipt(clusterMap *cluster.Map, id topology.NodeID) protectionReceipt {
-	return protectionReceipt{clusterMap.GetProtectionRecord().Version, clusterMap.Nodes[id].Epoch}
+func (publisher *Publisher) newProtectionReceipt(clusterMap *cluster.Map, id topology.NodeID) protectionReceipt {
+	return protectionReceipt{
+		clusterMap.GetProtectionRecord().Version, clusterMap.Nodes[id].Epoch, publisher.joinCount.Load(),
+	}
 }
 
 // Publisher sends each node its cluster.ProtectionRecord: once in a term, and after each change or restart.
@@ -92,6 +97,9 @@ type Publisher struct {
 	receipts sync.Map
 	// attempts has the latest one of each pending node that is up.
 	attempts map[topology.NodeID]protectionAttempt
+	// joinCount is the least StorageJoinCount that each node must store. It last rose at joinCountRaisedAt.
+	joinCount         atomic.Uint64
+	joinCountRaisedAt time.Time
 }
 
 // NewPublisher returns the publisher of root's term.
@@ -141,8 +149,17 @@ func (publisher *Publisher) listPendingNodes(clusterMap *cluster.Map) []cluster.
 	return clusterMap.ListNodes(func(node cluster.Node) bool {
 		receipt, _ := publisher.receipts.Load(node.ID)
 		isExpected := !node.State.NeedsRebuild() || node.IsUpOrInRackConflict()
-		return isExpected && receipt != newProtectionReceipt(clusterMap, node.ID)
+		return isExpected && receipt != publisher.newProtectionReceipt(clusterMap, node.ID)
 	})
+}
+
+// raiseJoinCount makes all records pending after a join, unless it has done so recently.
+func (publisher *Publisher) raiseJoinCount(clusterMap *cluster.Map, now time.Time) {
+	interval := time.Duration(len(clusterMap.Nodes)) * joinIntervalPerNode
+	if clusterMap.StorageJoinCount > publisher.joinCount.Load() && now.Sub(publisher.joinCountRaisedAt) >= interval {
+		publisher.joinCount.Store(clusterMap.StorageJoinCount)
+		publisher.joinCountRaisedAt, publisher.publishedMapVersion = now, 0
+	}
 }
 
 // publishRecords collects the results of earlier calls, and starts those that are due. It returns the error of one
@@ -150,6 +167,7 @@ func (publisher *Publisher) listPendingNodes(clusterMap *cluster.Map) []cluster.
 func (publisher *Publisher) publishRecords(
 	ctx context.Context, clusterMap *cluster.Map, delegates liveness.Delegates,
 ) (failure error) {
+	publisher.raiseJoinCount(clusterMap, time.Now())
 	if clusterMap.Version == publisher.publishedMapVersion || mapstore.HasOlderFormat(clusterMap.Config) {
 		return nil
 	}
@@ -162,7 +180,7 @@ func (publisher *Publisher) publishRecords(
 		}
 		delegate, _ := delegates.SelectDelegates(node)
 		attempt, exists := previous[node.ID]
-		isCurrent := exists && attempt.receipt == newProtectionReceipt(clusterMap, node.ID)
+		isCurrent := exists && attempt.receipt == publisher.newProtectionReceipt(clusterMap, node.ID)
 		var result *protectionResult
 		if isCurrent {
 			result = attempt.result.Load()
@@ -198,7 +216,7 @@ func (publisher *Publisher) startCall(
 		update.Nodes = append(update.Nodes, recipient{
 			node.GetPeer(), node.GetLabels(), clusterMap.ShardAccessKey.DeriveNodeKey(node.ID),
 		})
-		publisher.attempts[node.ID] = protectionAttempt{newProtectionReceipt(clusterMap, node.ID), delegate, result}
+		publisher.attempts[node.ID] = protectionAttempt{publisher.newProtectionReceipt(clusterMap, node.ID), delegate, result}
 	}
 	go func() {
 		ctx, cancel := context.WithTimeout(ctx, 2*protectionTimeout)

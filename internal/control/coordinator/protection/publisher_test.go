@@ -61,3 +61,21 @@ func TestProtectionRecordWaitsForNoStalledCall(t *testing.T) {
 	})
 	require.EqualValues(t, 2, storedChangeCount.Load())
 }
+
+func TestSeriesOfJoinsRewritesBoundedRecords(t *testing.T) {
+	const nodeCount, duration = 4000, time.Minute
+	delta := cluster.Delta{Config: &cluster.Config{}}
+	for id := range topology.NodeID(nodeCount) {
+		delta.Nodes = append(delta.Nodes, cluster.Node{NodeInfo: cluster.NodeInfo{ID: id + 1}})
+	}
+	clusterMap, publisher, startedAt := new(cluster.Map).ApplyDelta(delta), NewPublisher(mapstore.Root{}, nil), time.Now()
+	receipts := map[protectionReceipt]bool{}
+	for elapsed := time.Duration(0); elapsed < duration; elapsed += protectionCheckInterval {
+		clusterMap.StorageJoinCount++
+		publisher.raiseJoinCount(clusterMap, startedAt.Add(elapsed))
+		receipts[publisher.newProtectionReceipt(clusterMap, 1)] = true
+	}
+	require.Len(t, receipts, 8)
+	publisher.raiseJoinCount(clusterMap, startedAt.Add(2*duration))
+	require.Equal(t, clusterMap.StorageJoinCount, publisher.newProtectionReceipt(clusterMap, 1).joinCount)
+}
