@@ -30,6 +30,7 @@ func TestCustomers(t *testing.T) {
 	t.Run("suspension and purge", func(t *testing.T) { checkSuspensionAndPurge(t, cluster) })
 	t.Run("metrics and dashboard", func(t *testing.T) { checkUsageMonitoring(t, cluster) })
 	t.Run("usage after a crash of all nodes", func(t *testing.T) { checkUsageAfterCrash(t, cluster) })
+	t.Run("quota of records", func(t *testing.T) { checkRecordQuota(t, cluster) })
 	t.Run("invalid commands", func(t *testing.T) {
 		for expected, arguments := range map[string]string{
 			`customer "nobody" has no key`:     "usage --customer nobody",
@@ -123,6 +124,45 @@ func checkQuota(t *testing.T, cluster *testCluster) {
 	cluster.runAdminCommand("customer", "set", "limited", "--quota", "none")
 	require.NoError(t, putZeros(t, gateways[2], bucket, "third", 2<<20, minio.PutObjectOptions{}))
 	cluster.runAdminCommand("customer", "set", "limited", "--quota", "4MiB")
+}
+
+// checkRecordQuota reaches the 1,000 records of a small quota only if it counts each kind (F1079).
+func checkRecordQuota(t *testing.T, cluster *testCluster) {
+	const bucket, markerCount = "records", 997
+	ctx, client := t.Context(), cluster.createKey("records").gateways[0]
+	require.NoError(t, client.MakeBucket(ctx, bucket, minio.MakeBucketOptions{}))
+	require.NoError(t, client.EnableVersioning(ctx, bucket))
+	deleteKeys := func(keys ...string) {
+		objects := make(chan minio.ObjectInfo, len(keys))
+		for _, key := range keys {
+			objects <- minio.ObjectInfo{Key: key}
+		}
+		close(objects)
+		for failure := range client.RemoveObjects(ctx, bucket, objects, minio.RemoveObjectsOptions{}) {
+			require.NoError(t, failure.Err)
+		}
+	}
+	deleteKeys(slices.Repeat([]string{"absent"}, markerCount)...)
+	require.NoError(t, putZeros(t, client, bucket, "empty", 0, minio.PutObjectOptions{}))
+	startUpload(t, client, bucket, 1)
+	cluster.runAdminCommand("customer", "set", "records", "--quota", "1MiB")
+	// The condition fails a write that the quota admits, so that it adds no record.
+	waitForCode := func(expected string) {
+		options := minio.PutObjectOptions{}
+		options.SetMatchETag("other")
+		waitUntil(t, "a write gets "+expected, func() bool {
+			return getErrorCode(putZeros(t, client, bucket, "empty", 0, options)) == expected
+		})
+	}
+	waitForCode("QuotaExceeded")
+	for upload := range client.Client.ListIncompleteUploads(ctx, bucket, "", true) {
+		require.NoError(t, client.AbortMultipartUpload(ctx, bucket, upload.Key, upload.UploadID))
+	}
+	waitForCode("PreconditionFailed")
+	deleteKeys("absent", "absent")
+	waitForCode("QuotaExceeded")
+	deleteKeys("absent", "other", "empty", "empty")
+	require.Equal(t, metadata.BucketUsage{VersionCount: 1, DeleteMarkerCount: markerCount + 3}, sumListings(t, client, bucket))
 }
 
 // checkRateLimits asserts only least durations, which a loaded machine cannot break.

@@ -9,7 +9,7 @@ import (
 )
 
 // bucketUsageTable holds tablet counters, not CBOR. Its keys are a bucket, a usageCounter and, for the counters of
-// parts, an upload's content.
+// an upload and its parts, that upload's content.
 //
 // Invariant, once RecountUsage has finished: the counters of a bucket equal the sums over its records in this tablet's
 // objectTable and historyTable, and those of an upload equal the sums over its records in partTable. No change of a
@@ -29,6 +29,8 @@ const (
 	deleteMarkerCounter
 	partBytesCounter
 	partCounter
+	// uploadCounter is 1 in the home of an upload that was created at release.Level5. RecountUsage leaves it alone.
+	uploadCounter
 )
 
 // BucketUsage is what a bucket stores, or a change of that.
@@ -40,6 +42,8 @@ type BucketUsage struct {
 	// PartBytes and PartCount cover the parts of unfinished multipart uploads.
 	PartBytes int64 `cbor:"4,keyasint,omitempty" json:"part_bytes"`
 	PartCount int64 `cbor:"5,keyasint,omitempty" json:"part_count"`
+	// UploadCount covers the unfinished uploads that have an uploadCounter. It serves only quotas.
+	UploadCount int64 `cbor:"6,keyasint,omitempty" json:"-"`
 }
 
 // AddUsage adds factor times other.
@@ -49,10 +53,16 @@ func (usage *BucketUsage) AddUsage(other BucketUsage, factor int64) {
 	usage.DeleteMarkerCount += factor * other.DeleteMarkerCount
 	usage.PartBytes += factor * other.PartBytes
 	usage.PartCount += factor * other.PartCount
+	usage.UploadCount += factor * other.UploadCount
 }
 
 // GetBilledBytes returns the bytes that count toward a quota and the byte-hours.
 func (usage BucketUsage) GetBilledBytes() int64 { return usage.LogicalBytes + usage.PartBytes }
+
+// GetRecordCount returns the number of metadata records that count toward a quota.
+func (usage BucketUsage) GetRecordCount() int64 {
+	return usage.VersionCount + usage.DeleteMarkerCount + usage.PartCount + usage.UploadCount
+}
 
 // countVersion takes a versionCount of 1 for an inserted version, and -1 for a removed one.
 func (usage *BucketUsage) countVersion(version Object, versionCount int64) {
@@ -109,6 +119,7 @@ func addPartUsage(transaction *tablet.Transaction, bucket bucketmeta.BucketID, u
 func deletePartUsage(transaction *tablet.Transaction, bucket bucketmeta.BucketID, upload ContentID) {
 	transaction.Delete(newCounterKey(bucketUsageTable, bucket, partBytesCounter, upload[:]))
 	transaction.Delete(newCounterKey(bucketUsageTable, bucket, partCounter, upload[:]))
+	transaction.Delete(newCounterKey(bucketUsageTable, bucket, uploadCounter, upload[:]))
 }
 
 // ReadBucketUsage returns the counters of the buckets that store something in this tablet.
@@ -153,7 +164,7 @@ func ReadEndedUploads(reader tablet.Reader) (uploads []ContentID, err error) {
 }
 
 func readPartUsage(reader tablet.Reader, upload ContentAddress) (usage BucketUsage, err error) {
-	for _, kind := range []usageCounter{partBytesCounter, partCounter} {
+	for _, kind := range []usageCounter{partBytesCounter, partCounter, uploadCounter} {
 		counted, err := readCounters(reader, newCounterKey(bucketUsageTable, upload.Bucket, kind, upload.Content[:]))
 		if err != nil {
 			return usage, err
@@ -180,6 +191,8 @@ func readCounters(reader tablet.Reader, prefix []byte) (map[bucketmeta.BucketID]
 			usage.PartBytes += count
 		case partCounter:
 			usage.PartCount += count
+		case uploadCounter:
+			usage.UploadCount += count
 		}
 		usages[bucket] = usage
 		return true, nil

@@ -22,6 +22,8 @@ type DeleteTarget struct {
 	Condition          DeleteCondition `cbor:"4,keyasint,omitzero"`
 	// Origin is nil unless the target imports a delete marker. It then has no VersionID.
 	Origin *Origin `cbor:"5,keyasint,omitzero"`
+	// OmitsRedundantMarker adds no delete marker to a key that has no current version. It requires release.Level5.
+	OmitsRedundantMarker bool `cbor:"6,keyasint,omitempty"`
 }
 
 // DeleteCondition is checked against the selected version. If there is none, the deletion succeeds without effect.
@@ -147,6 +149,8 @@ func (versions *keyVersions) deleteTarget(target DeleteTarget, now time.Time, sp
 		return "", spaceErr
 	case target.Origin != nil:
 		return target.Origin.VersionID, versions.importVersion(&Object{IsDeleteMarker: true}, now, *target.Origin)
+	case target.VersionID == "" && target.OmitsRedundantMarker && (version == nil || version.IsDeleteMarker):
+		return "", nil
 	case target.VersionID == "" && versions.hasHistory():
 		return versions.addDeleteMarker(now, spaceErr)
 	case version == nil:

@@ -60,6 +60,8 @@ type CreateUploadRequest struct {
 	Encryption     *datakey.Envelope `cbor:",omitempty"`
 	// IfDefaultEncryption is that of a WriteCondition.
 	IfDefaultEncryption *datakey.Policy `cbor:",omitzero"`
+	// IsCounted adds the upload to BucketUsage.UploadCount. It requires release.Level5.
+	IsCounted bool `cbor:",omitempty"`
 }
 
 func createUpload(transaction *tablet.Transaction, request CreateUploadRequest) (Upload, error) {
@@ -69,6 +71,9 @@ func createUpload(transaction *tablet.Transaction, request CreateUploadRequest) 
 		Attributes: request.Attributes, ChecksumScheme: request.ChecksumScheme, Encryption: request.Encryption,
 	}
 	uploadTable.Put(transaction, ContentAddress{request.ObjectAddress, upload.ID}.getUploadKey(), upload)
+	if request.IsCounted {
+		addToCounter(transaction, newCounterKey(bucketUsageTable, request.Bucket, uploadCounter, upload.ID[:]), 1)
+	}
 	bucket, err := getUnfrozenMarker(transaction, request.Bucket)
 	return upload, cmp.Or(bucket.requireKey(request.Key), err, checkAttributes(bucket.ObjectLock, request.Attributes),
 		bucket.checkDefaultEncryption(request.IfDefaultEncryption))

@@ -25,7 +25,7 @@ func TestUsageOmitsThePartsOfForeignUploadsThatHaveEnded(t *testing.T) {
 	c.putPart("aborted", aborted, 1, generateContent(2, 20))
 	c.putPart("open", open, 1, generateContent(3, 3))
 	home := c.moveBucket()
-	c.requireUsage(metadata.BucketUsage{PartBytes: 123, PartCount: 3})
+	c.requireUsage(metadata.BucketUsage{PartBytes: 123, PartCount: 3, UploadCount: 3})
 
 	// A backup keeps the messages from the home.
 	request := suspension.Request{Action: suspension.Begin}
@@ -35,7 +35,7 @@ func TestUsageOmitsThePartsOfForeignUploadsThatHaveEnded(t *testing.T) {
 	_, err = c.core.CompleteMultipartUpload(c.ctx, c.bucket, "completed", completed, parts, minio.PutObjectOptions{})
 	require.NoError(t, err)
 	require.NoError(t, c.core.AbortMultipartUpload(c.ctx, c.bucket, "aborted", aborted))
-	expected := metadata.BucketUsage{LogicalBytes: 100, VersionCount: 1, PartBytes: 3, PartCount: 1}
+	expected := metadata.BucketUsage{LogicalBytes: 100, VersionCount: 1, PartBytes: 3, PartCount: 1, UploadCount: 1}
 	c.requireUsage(expected)
 	c.moveBucket()
 	c.requireUsage(expected)

@@ -17,6 +17,13 @@ const customerTable table.Table[Customer] = 0xc3 // name
 // a customer near its quota.
 const MaxRemainingBytes = 5 << 30
 
+// A quota admits one metadata record per quotaBytesPerRecord, and at least minQuotaRecordCount. Only a customer whose
+// objects are smaller on average reaches that before its bytes.
+const (
+	quotaBytesPerRecord = 4 << 10
+	minQuotaRecordCount = 1000
+)
+
 // ErrQuotaExceeded means that a write does not fit into its customer's quota.
 const ErrQuotaExceeded errkind.Kind = "quota exceeded"
 
@@ -40,6 +47,8 @@ type Customer struct {
 	BytesPerSecond    int64 `cbor:"6,keyasint,omitempty"`
 	// SuspensionID differs for each suspension that began at release.Level5. It is 0 otherwise.
 	SuspensionID uint64 `cbor:"7,keyasint,omitempty"`
+	// HasMaxRecords means that the latest measurement has reached GetMaxRecordCount. It needs release.Level5.
+	HasMaxRecords bool `cbor:"8,keyasint,omitempty"`
 }
 
 // IsDefault reports whether the customer has no limit and is not suspended.
@@ -50,8 +59,17 @@ func (customer Customer) GetRemainingBytes(usedBytes int64) int64 {
 	return min(max(customer.QuotaBytes-usedBytes, 0), MaxRemainingBytes)
 }
 
+// GetMaxRecordCount returns the number of versions, delete markers, uploads and parts that QuotaBytes admits.
+func (customer Customer) GetMaxRecordCount() int64 {
+	return max(customer.QuotaBytes/quotaBytesPerRecord, minQuotaRecordCount)
+}
+
 // CheckQuota refuses a write of byteCount bytes that does not fit, and any write once the quota is used up.
 func (customer Customer) CheckQuota(byteCount int64) error {
+	if customer.HasMaxRecords {
+		return ErrQuotaExceeded.Errorf("customer %q has the %d versions, delete markers, uploads and parts that its "+
+			"quota of %d bytes admits", customer.Name, customer.GetMaxRecordCount(), customer.QuotaBytes)
+	}
 	if customer.QuotaBytes == 0 || customer.RemainingBytes >= max(byteCount, 1) {
 		return nil
 	}
@@ -97,7 +115,7 @@ func changeCustomer(transaction *tablet.Transaction, change CustomerChange) (Cus
 	}
 	if change.QuotaBytes != nil && *change.QuotaBytes != customer.QuotaBytes {
 		customer.QuotaBytes = *change.QuotaBytes
-		customer.RemainingBytes = customer.GetRemainingBytes(0)
+		customer.RemainingBytes, customer.HasMaxRecords = customer.GetRemainingBytes(0), false
 	}
 	customer.Name = change.Name
 	if change.IsSuspended != nil && *change.IsSuspended != customer.IsSuspended {
@@ -141,7 +159,7 @@ func resetCustomer(transaction *tablet.Transaction, name string) (Customer, erro
 	return customer, storeChanges(transaction, Changes{Keys: keys, Customers: []Customer{customer}})
 }
 
-// StoreRemainingBytes stores that field of measured, except for a customer whose quota has changed meanwhile.
+// StoreRemainingBytes stores that field and HasMaxRecords of measured, except for a customer whose quota has changed meanwhile.
 func StoreRemainingBytes(ctx context.Context, leader *tablet.Leader, measured []Customer) error {
 	return tablet.UpdateLocally(ctx, leader, keyLockKey, func(transaction *tablet.Transaction) error {
 		var changes Changes
@@ -151,7 +169,7 @@ func StoreRemainingBytes(ctx context.Context, leader *tablet.Leader, measured []
 				return err
 			}
 			if customer.QuotaBytes == measurement.QuotaBytes {
-				customer.RemainingBytes = measurement.RemainingBytes
+				customer.RemainingBytes, customer.HasMaxRecords = measurement.RemainingBytes, measurement.HasMaxRecords
 				changes.Customers = append(changes.Customers, customer)
 			}
 		}

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"restripe/internal/base/release"
 	"restripe/internal/cluster/access"
 	"restripe/internal/metadata"
 	"restripe/internal/tablet"
@@ -21,6 +22,8 @@ type ledger struct {
 	leader  *tablet.Leader
 	accrual *accrual
 	latest  atomic.Pointer[Storage]
+	// getLevel returns the active format level.
+	getLevel func() release.Level
 
 	// permit guards the remaining fields for a whole measurement.
 	permit *semaphore.Weighted
@@ -28,9 +31,9 @@ type ledger struct {
 	keys   access.Replica
 }
 
-func newLedger(leader *tablet.Leader, tablets tabletSource) *ledger {
+func newLedger(leader *tablet.Leader, tablets tabletSource, getLevel func() release.Level) *ledger {
 	return &ledger{
-		leader: leader, accrual: &accrual{leader: leader}, permit: semaphore.NewWeighted(1),
+		leader: leader, accrual: &accrual{leader: leader}, getLevel: getLevel, permit: semaphore.NewWeighted(1),
 		sums: summation{root: leader, tablets: tablets, reports: map[tablet.ID]counterReport{}},
 	}
 }
@@ -117,10 +120,11 @@ func (ledger *ledger) updateQuotas(ctx context.Context, storage *Storage) error 
 	}
 	var changed []access.Customer
 	for _, customer := range storage.Customers {
-		remainingBytes := customer.GetRemainingBytes(totals[customer.Name].GetBilledBytes())
-		if customer.QuotaBytes != 0 && customer.RemainingBytes != remainingBytes {
-			customer.RemainingBytes = remainingBytes
-			changed = append(changed, customer)
+		measured, total := customer, totals[customer.Name]
+		measured.RemainingBytes = customer.GetRemainingBytes(total.GetBilledBytes())
+		measured.HasMaxRecords = total.GetRecordCount() >= customer.GetMaxRecordCount() && ledger.getLevel() >= release.Level5
+		if customer.QuotaBytes != 0 && measured != customer {
+			changed = append(changed, measured)
 		}
 	}
 	for batch := range slices.Chunk(changed, quotaBatchSize) {

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/base/errkind"
+	"restripe/internal/base/release"
 	"restripe/internal/cluster/access"
 	"restripe/internal/metadata"
 	"restripe/internal/metadata/bucketmeta"
@@ -58,7 +59,9 @@ func newFixture(t *testing.T) *fixture {
 	return f
 }
 
-func (f *fixture) changeLeader() { f.ledger = newLedger(f.root, f) }
+func (f *fixture) changeLeader() {
+	f.ledger = newLedger(f.root, f, func() release.Level { return release.MaxLevel })
+}
 
 func (f *fixture) listTablets(context.Context) ([]tablet.ID, error) { return []tablet.ID{1, 2}, nil }
 

@@ -13,6 +13,7 @@ import (
 
 	"restripe/internal/base/clock"
 	"restripe/internal/base/errkind"
+	"restripe/internal/base/release"
 	"restripe/internal/cluster/access"
 	"restripe/internal/cluster/mapclient"
 	"restripe/internal/metadata"
@@ -111,7 +112,8 @@ func (service *Service) RunLeader(ctx context.Context, leader *tablet.Leader) {
 		service.recounts.runLeader(ctx, leader)
 		return
 	}
-	current := newLedger(leader, remoteTablets{service.cluster})
+	getLevel := func() release.Level { return service.cluster.GetMap().FormatVersion }
+	current := newLedger(leader, remoteTablets{service.cluster}, getLevel)
 	service.ledger.Store(current)
 	defer service.ledger.CompareAndSwap(current, nil)
 	var tasks sync.WaitGroup

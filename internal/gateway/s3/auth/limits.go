@@ -12,6 +12,14 @@ func (caller *Caller) CheckQuota(ctx context.Context, byteCount int64) error {
 	return caller.key.Limits.CheckQuota(byteCount)
 }
 
+// HasMaxRecords asks the root before it returns true, like CheckQuota.
+func (caller *Caller) HasMaxRecords(ctx context.Context) bool {
+	if caller.key.Limits.HasMaxRecords {
+		caller.RefreshKey(ctx)
+	}
+	return caller.key.Limits.HasMaxRecords
+}
+
 // WaitForRequestRate precedes the request queue, so that a delayed request holds no slot.
 func (caller *Caller) WaitForRequestRate(ctx context.Context) error {
 	if caller.key.Limits.RequestsPerSecond == 0 {

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"restripe/internal/cluster/access"
+	"restripe/internal/gateway/object"
 	"restripe/internal/gateway/s3/apierror"
 	"restripe/internal/gateway/s3/auth"
 	"restripe/internal/gateway/s3/exchange"
@@ -63,6 +64,17 @@ func authorizeDeletion(request *exchange.Request, target metadata.DeleteTarget) 
 	return err
 }
 
+// deleteWithinQuota refuses nothing. Beyond its quota of records, a customer adds at most one marker per version.
+func (handler Handler) deleteWithinQuota(
+	request *exchange.Request, targets []metadata.DeleteTarget,
+) ([]object.DeleteResult, error) {
+	hasMaxRecords := request.Caller.HasMaxRecords(request.Context)
+	for index := range targets {
+		targets[index].OmitsRedundantMarker = hasMaxRecords
+	}
+	return handler.backend.DeleteObjects(request.Context, request.Bucket, targets)
+}
+
 // DeleteObject serves the S3 operation of that name.
 func (handler Handler) DeleteObject(request *exchange.Request, response *exchange.Response) (err error) {
 	target := metadata.DeleteTarget{Key: request.Key, BypassesGovernance: request.IsBypassRequested()}
@@ -86,7 +98,7 @@ func (handler Handler) DeleteObject(request *exchange.Request, response *exchang
 	if err := authorizeDeletion(request, target); err != nil {
 		return err
 	}
-	results, err := handler.backend.DeleteObjects(request.Context, request.Bucket, []metadata.DeleteTarget{target})
+	results, err := handler.deleteWithinQuota(request, []metadata.DeleteTarget{target})
 	if err != nil {
 		return err
 	}
@@ -225,7 +237,7 @@ func (handler Handler) DeleteObjects(request *exchange.Request, response *exchan
 		}
 		targets = append(targets, target)
 	}
-	results, err := handler.backend.DeleteObjects(request.Context, request.Bucket, targets)
+	results, err := handler.deleteWithinQuota(request, targets)
 	if err != nil {
 		return err
 	}
