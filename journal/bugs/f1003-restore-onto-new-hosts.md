@@ -14,6 +14,6 @@ With hand-written files, or another administrator's `admin.yaml`, nothing detect
 
 - **Fix.** The map counts the joins of storage nodes (level 5), and each node's protection record has that count. The highest count, less the backup's and the later nodes that were found, is the number of those that were not. They count toward `--max-missing-nodes`, like the backup's own.
 - **Rejected.** Their addresses in each record would find them too, but grow with the cluster. Refusing when no node has announced itself misses a partial restart. A new version of the records at each join would rewrite them all ten times a second while a site starts.
-- **Tests.** `TestRestoreOntoANewHostFindsLaterNodes` now first restores without that directory. `TestSeriesOfJoinsRewritesBoundedRecords`.
+- **Tests.** `TestRestoreOntoANewHostFindsLaterNodes` now first restores without that directory. `TestSeriesOfJoinsRewritesBoundedRecords`. `TestRowsOnLaterNodesSurviveReleaseAndReturnInSecondRestore` restored without 5 later nodes unawares, and must now accept them as missing.
 - **Cost.** Joins rewrite the record of every node, at most 500 a second. A node that has joined and left since the backup counts as absent.
 - **Limit.** Joins below level 5 are not counted. The count of a join reaches the nodes within 2 ms per node of the cluster.

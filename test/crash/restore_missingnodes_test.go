@@ -65,7 +65,9 @@ func TestRowsOnLaterNodesSurviveReleaseAndReturnInSecondRestore(t *testing.T) {
 
 	c.wipeMetadata()
 	c.stopNodes(later...)
-	require.EqualValues(t, 3, c.restoreMetadata(directory).LostRowCount)
+	report := c.restoreWithMissingNodes(directory, len(later))
+	require.Len(t, report.MissingNodes, len(later))
+	require.EqualValues(t, 3, report.LostRowCount)
 	require.NoError(t, c.admin.WaitUntilHealthy(c.ctx))
 	require.Contains(t, strings.Join(c.getStatus().Outages, "\n"), "a restore has not found some rows")
 	require.ErrorContains(t, c.admin.ReleaseQuarantine(c.ctx), "has not found some shard files")
