@@ -228,7 +228,7 @@ func TestVolumeOnLaterNodesSurvivesReleaseInTheirAbsence(t *testing.T) {
 	c.wipeMetadata()
 	c.stopNodes(later...)
 	files := c.listShardFileStates()
-	require.EqualValues(t, 1, c.restoreMetadata(directory).LostRowCount)
+	require.EqualValues(t, 1, c.restoreWithMissingNodes(directory, len(later)).LostRowCount)
 	require.NoError(t, c.admin.ReleaseQuarantine(c.ctx))
 	require.NoError(t, c.admin.FreeGarbage(c.ctx, true))
 	c.startNodes(later...)
