@@ -35,6 +35,8 @@ A file describes the code of its time. The manual in [docs/](../docs) describes 
 - [What counts against a cap](cap-accounting.md)
 - [One cap for the disks of a host](host-shares.md)
 - [The rate of a capped split](wave-rate.md)
+- [Ring positions of a few volumes](ring-positions.md)
+- [Slow PUTs at the start of a wave or of `gc`](start-stall.md)
 - [The speed of the new wave engine](wave-speed.md)
 - [Read latency during a wave](wave-latency.md)
 - [The duration of the cohort run's split](split-duration.md)
