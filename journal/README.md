@@ -20,6 +20,7 @@ A file describes the code of its time. The manual in [docs/](../docs) describes 
 - [Choosing what to pack and compact](compaction.md)
 - [The records of a move](moves.md)
 - [What `gc --wait` waits for](collection-index.md)
+- [The speed of `gc`](gc-speed.md)
 - [Accounting for disk space](disk-space.md)
 - [Disks that refuse writes beside free bytes](refused-writes.md)
 
