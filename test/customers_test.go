@@ -155,7 +155,7 @@ func checkRecordQuota(t *testing.T, cluster *testCluster) {
 		})
 	}
 	waitForCode("QuotaExceeded")
-	for upload := range client.Client.ListIncompleteUploads(ctx, bucket, "", true) {
+	for upload := range client.ListIncompleteUploads(ctx, bucket, "", true) {
 		require.NoError(t, client.AbortMultipartUpload(ctx, bucket, upload.Key, upload.UploadID))
 	}
 	waitForCode("PreconditionFailed")
