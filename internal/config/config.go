@@ -80,7 +80,7 @@ type Server struct {
 	SharesLink bool `yaml:"shares_link,omitempty"`
 	// Capacity limits the bytes of shard files. 0 means the size of the file system.
 	Capacity Size `yaml:"capacity,omitempty"`
-	// ReservedSpace is kept free for repair and metadata. 0 means 2% of the capacity.
+	// ReservedSpace is kept free for repair and metadata. 0 means 2% of the capacity, and 3% more for repair.
 	ReservedSpace Size `yaml:"reserved_space,omitempty"`
 }
 

@@ -17,6 +17,9 @@ import (
 const (
 	// defaultReservePercent is the share of the capacity that is reserved if Options.ReservedBytes is 0.
 	defaultReservePercent = 2
+	// toleratedRackCount makes the default reserve hold the repair of a rack of 3%: clients and splits leave one
+	// part in toleratedRackCount of the space for shards. Repair's half of ReservedBytes is the margin for whole shards.
+	toleratedRackCount = 33
 	// leaseDuration frees the space of a build that is paused or abandoned.
 	leaseDuration = time.Minute
 )
@@ -26,7 +29,7 @@ type Space struct {
 	CapacityBytes int64
 	// FreeBytes is what clients may still write.
 	FreeBytes int64
-	// RepairFreeBytes is what repair may still write. It includes half of the reserve.
+	// RepairFreeBytes is what repair may still write. It includes half of the reserve, and getRackRepairBytes.
 	RepairFreeBytes int64
 	// ReservedBytes is the size of the reserve, from which the limits of conversion follow; see shard.SpaceUse.
 	ReservedBytes int64
@@ -81,6 +84,16 @@ func (account *spaceAccount) getReservedBytes(capacityBytes int64) int64 {
 	return cmp.Or(account.reservedBytes, capacityBytes/100*defaultReservePercent)
 }
 
+// getRackRepairBytes returns the space that clients leave beside the reserve. It is a share of what shards can use, not
+// of capacityBytes, so that a file system that other files have nearly filled still takes writes.
+func (account *spaceAccount) getRackRepairBytes(capacityBytes, availableBytes int64) int64 {
+	if account.reservedBytes != 0 {
+		return 0
+	}
+	usableBytes := min(capacityBytes, account.usedBytes+availableBytes) - account.getReservedBytes(capacityBytes)
+	return max(0, usableBytes) / toleratedRackCount
+}
+
 func (account *spaceAccount) getSpaceLocked() (Space, error) {
 	disk, err := account.directory.GetDiskSpace()
 	if err != nil {
@@ -100,9 +113,10 @@ func (account *spaceAccount) getSpaceLocked() (Space, error) {
 	}
 	// New parity that replaces old parity first takes its quarter of the reserve, and not the space of clients.
 	borrowedBytes := min(account.sumReplacementBytesLocked(reservedBytes/4), reservedBytes/4)
+	rackRepairBytes := account.getRackRepairBytes(capacityBytes, disk.AvailableBytes)
 	return Space{
 		CapacityBytes:   capacityBytes,
-		FreeBytes:       max(0, unusedBytes+borrowedBytes-reservedBytes),
+		FreeBytes:       max(0, unusedBytes+borrowedBytes-reservedBytes-rackRepairBytes),
 		RepairFreeBytes: max(0, unusedBytes-reservedBytes/2),
 		ReservedBytes:   reservedBytes,
 	}, nil

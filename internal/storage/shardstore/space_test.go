@@ -125,3 +125,24 @@ func TestNoShardTakesTheSpaceThatMetadataNeeds(t *testing.T) {
 		})
 	}
 }
+
+// Each of 32 racks takes a 32nd of the shards of the 33rd.
+func TestDefaultReserveHoldsTheRepairOfARack(t *testing.T) {
+	const diskBytes = 4000 * shard.BlockSize
+	for name, options := range map[string]shardstore.Options{
+		"whole file system": {}, "configured capacity": {CapacityBytes: diskBytes / 2}, "shared disk": {HasMetadata: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			fileSystem := memfs.New()
+			fileSystem.SetCapacity(diskBytes)
+			options.Directory, options.FileSystem = memoryDirectory, fileSystem
+			store := openStore(t, options)
+			var blockCount int64
+			for getSpace(t, store).FreeBytes > 0 && writeBlocks(clientContext, store, dataID, shard.NewRanges(blockCount, 1)) == nil {
+				blockCount++
+			}
+			require.Greater(t, blockCount*shard.BlockSize, getSpace(t, store).CapacityBytes*93/100)
+			require.NoError(t, writeBlocks(repairContext, store, parityID, shard.NewRanges(0, blockCount/32+1)))
+		})
+	}
+}

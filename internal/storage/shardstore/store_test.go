@@ -135,7 +135,7 @@ func TestDefaultReserveIsTwoPercent(t *testing.T) {
 	options.CapacityBytes = 1000
 	require.Equal(
 		t,
-		shardstore.Space{CapacityBytes: 1000, FreeBytes: 980, RepairFreeBytes: 990, ReservedBytes: 20},
+		shardstore.Space{CapacityBytes: 1000, FreeBytes: 951, RepairFreeBytes: 990, ReservedBytes: 20},
 		getSpace(t, openStore(t, options)),
 	)
 }
