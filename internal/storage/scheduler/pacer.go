@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"math"
 	"runtime"
+	"slices"
 	"time"
 
 	"restripe/internal/base/qos"
@@ -14,6 +15,7 @@ const (
 	// The pacer measures the scheduling delay after each sampleInterval, and changes the rates after each controlInterval.
 	sampleInterval  = 25 * time.Millisecond
 	controlInterval = 250 * time.Millisecond
+	minSampleCount  = 2
 	// After idleTimeout without background work the pacer forgets what it has measured, and stops measuring.
 	idleTimeout = 10 * time.Second
 	// idlePollInterval is how often an idle pacer reads the link's byte counts.
@@ -28,6 +30,8 @@ const (
 	initialLinkShare = 1.0 / 16
 	// repairFactor makes repair back off later than conversion.
 	repairFactor = 2
+	// minStandingDelay is the median lateness of timers from which work is queued for the processors.
+	minStandingDelay = 3 * time.Millisecond
 	// minRunningShare bounds the discount for steal time, so that a long queue slows the work on any machine.
 	minRunningShare = 0.25
 
@@ -47,6 +51,9 @@ var (
 	clientLimit = delayLimit{target: 20 * time.Millisecond, minFactor: 0.7, minShare: 1.0 / 16}
 	// overloadLimit keeps calls and heartbeats far from their timeouts. It also applies without clients.
 	overloadLimit = delayLimit{target: 100 * time.Millisecond, minFactor: 0.5, minShare: 1.0 / 256}
+	// stallLimit replaces overloadLimit for a scheduling delay without a standing queue. The process was stopped, frozen
+	// or swapped out, or had a burst of work, and a share below minShare would not shorten that.
+	stallLimit = delayLimit{target: overloadLimit.target, minFactor: overloadLimit.minFactor, minShare: 1.0 / 4}
 )
 
 // getMaxShare returns the highest share that may follow share.
@@ -94,9 +101,18 @@ func getRateFactor(class qos.Class) float64 {
 // measurement describes one controlInterval.
 type measurement struct {
 	// delay is the largest of the scheduling delays and the link's queueing delay.
-	delay        time.Duration
+	delay time.Duration
+	// isStall means that neither the processors nor the link have a standing queue.
+	isStall      bool
 	hasClients   bool
 	isLinkActive [qos.ClassCount]bool
+}
+
+func newMeasurement(schedulingDelay, medianLateness, queueingDelay time.Duration) measurement {
+	return measurement{
+		delay:   max(schedulingDelay, queueingDelay),
+		isStall: medianLateness < minStandingDelay && queueingDelay <= overloadLimit.target,
+	}
 }
 
 func (pacer *pacer) addMeasurement(measured measurement) {
@@ -110,7 +126,11 @@ func (pacer *pacer) addMeasurement(measured measurement) {
 			pacer.slowStartShares[class] = initialLinkShare / getRateFactor(class)
 		}
 	}
-	maxShare := overloadLimit.getMaxShare(share, measured.delay)
+	limit := overloadLimit
+	if measured.isStall {
+		limit = stallLimit
+	}
+	maxShare := limit.getMaxShare(share, measured.delay)
 	if measured.hasClients {
 		maxShare = min(maxShare, clientLimit.getMaxShare(share, measured.delay))
 	}
@@ -172,7 +192,7 @@ func (scheduler *Scheduler) paceUntilIdle(ctx context.Context, link Link, readSt
 	for activeAt := time.Now(); ctx.Err() == nil && time.Since(activeAt) < idleTimeout; {
 		initialLinkBytes := countBuildBytes(link)
 		initialStealTime, startedAt := stealTime, time.Now()
-		lateness := measureTimerLateness()
+		lateness, medianLateness := measureTimerLateness()
 		stealTime = readStealTime()
 		// A lower rate does not shorten the time that a hypervisor takes from the machine. The lateness is a maximum,
 		// which can hold all of that time. The link's delay is a median, which holds its share of it.
@@ -181,7 +201,7 @@ func (scheduler *Scheduler) paceUntilIdle(ctx context.Context, link Link, readSt
 		schedulingDelay := max(0, lateness-stolenTime)
 		runningShare := max(minRunningShare, 1-float64(stolenTime)/float64(time.Since(startedAt)))
 		queueingDelay := time.Duration(runningShare * float64(link.GetQueueingDelay()))
-		measured := measurement{delay: max(schedulingDelay, queueingDelay)}
+		measured := newMeasurement(schedulingDelay, medianLateness, queueingDelay)
 		for class, byteCount := range countBuildBytes(link) {
 			if byteCount != initialLinkBytes[class] {
 				activeAt, linkActiveAt[class] = time.Now(), time.Now()
@@ -232,15 +252,18 @@ func countBuildBytes(link Link) (byteCounts [qos.ClassCount]int64) {
 	return byteCounts
 }
 
-// measureTimerLateness returns, after controlInterval, the longest time that a goroutine had to wait for a processor.
-// That includes the waits of the process for a core.
-func measureTimerLateness() (delay time.Duration) {
-	for startedAt := time.Now(); time.Since(startedAt) < controlInterval; {
+// measureTimerLateness returns, after controlInterval, the longest and the median time that a goroutine had to wait for
+// a processor. That includes the waits of the process for a core. The median needs minSampleCount samples, so the
+// interval is extended if a delay has taken most of it.
+func measureTimerLateness() (maxDelay, medianDelay time.Duration) {
+	var delays []time.Duration
+	for startedAt := time.Now(); time.Since(startedAt) < controlInterval || len(delays) < minSampleCount; {
 		dueAt := time.Now().Add(sampleInterval)
 		time.Sleep(sampleInterval)
 		// A timer wakes its goroutine ahead of the run queue, in which the handler of a call waits.
 		runtime.Gosched()
-		delay = max(delay, time.Since(dueAt))
+		delays = append(delays, time.Since(dueAt))
 	}
-	return delay
+	slices.Sort(delays)
+	return delays[len(delays)-1], delays[(len(delays)-1)/2]
 }

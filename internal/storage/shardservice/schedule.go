@@ -41,6 +41,9 @@ func (service *Service) readSlices(
 	buffer shard.Buffer,
 	read func(context.Context, shard.ID, shard.Ranges, shard.Buffer) error,
 ) error {
+	if err := service.slowErrors.findError(qos.GetClass(ctx), id, ranges); err != nil {
+		return err
+	}
 	return service.runTransfer(
 		ctx,
 		scheduler.Transfer{Shard: id, Ranges: ranges, IsRead: true},
@@ -53,7 +56,9 @@ func (service *Service) readSlices(
 				defer shard.ReleaseBuffers(slice)
 				defer buffer.CopyBlocks(int(position), slice)
 			}
-			return service.disk.runTransfer(ctx, func() error { return read(ctx, id, sliceRanges, slice) })
+			return service.disk.runTransfer(ctx, func() error {
+				return service.slowErrors.runRead(id, sliceRanges, func() error { return read(ctx, id, sliceRanges, slice) })
+			})
 		},
 	)
 }

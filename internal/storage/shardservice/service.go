@@ -39,6 +39,7 @@ type Service struct {
 	transferMemory [qos.ClassCount]*budget.Pool
 	// hasSlowReads is true if the latest read of a repair took at least SlowReadDuration.
 	hasSlowReads atomic.Bool
+	slowErrors   slowErrorCache
 	accessPolicy AccessPolicy
 }
 

@@ -29,7 +29,7 @@ func (service *Service) readSource(
 		err = verifyParity(id, buffer)
 	}
 	if errors.Is(err, errkind.Corrupt) && qos.GetClass(ctx) == qos.ClassRepair {
-		corruptBlocks := service.listCorruptBlocks(ctx, id, ranges)
+		corruptBlocks := service.listCorruptBlocks(ctx, id, ranges, err)
 		return buffer, &storage.CorruptSourceError{
 			Shard:          id,
 			LacksAllBlocks: corruptBlocks.CountBlocks() == ranges.CountBlocks(),
@@ -39,23 +39,31 @@ func (service *Service) readSource(
 	return buffer, attributeCorruption(id, err)
 }
 
-// listCorruptBlocks locates the damage in ranges, whose read has failed. That spares a builder a bisection, in which it
-// would fetch every other source once per level.
+// listCorruptBlocks locates the damage in ranges, whose read has failed with cause. That spares a builder a bisection,
+// in which it would fetch every other source once per level. It omits what only slow errors would show, because most
+// builders decode around the whole read.
 func (service *Service) listCorruptBlocks(
 	ctx context.Context,
 	id shard.ID,
 	ranges shard.Ranges,
+	cause error,
 ) (corruptBlocks shard.Ranges) {
 	const maxPartCount = 16
 	if ranges.CountBlocks() <= 1 {
 		return ranges
+	}
+	if errors.Is(cause, errSlowReadError) {
+		return nil
 	}
 	for _, part := range ranges.SplitEvenly(int(min(ranges.CountBlocks(), maxPartCount))) {
 		buffer := shard.AllocateBuffer(part.CountBlocks())
 		err := service.readShard(ctx, id, part, buffer)
 		shard.ReleaseBuffers(buffer)
 		if errors.Is(err, errkind.Corrupt) {
-			corruptBlocks = corruptBlocks.AddRanges(service.listCorruptBlocks(ctx, id, part))
+			corruptBlocks = corruptBlocks.AddRanges(service.listCorruptBlocks(ctx, id, part, err))
+		}
+		if errors.Is(err, errSlowReadError) {
+			break
 		}
 	}
 	return corruptBlocks

@@ -12,6 +12,7 @@ import (
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/qos"
 	"restripe/internal/shard"
+	"restripe/internal/storage/shardstore"
 	"restripe/internal/storage/shardstore/memfs"
 )
 
