@@ -20,6 +20,10 @@ const (
 	FaultPause FaultKind = "pause"
 	// FaultCutOff drops all packets from and to the machines of the nodes.
 	FaultCutOff FaultKind = "cut-off"
+	// FaultSlowDisk multiplies the duration of the disks' operations by Fault.Factor.
+	FaultSlowDisk FaultKind = "slow-disk"
+	// FaultSlowMachine divides the speed of the machines' processors and links by Fault.Factor.
+	FaultSlowMachine FaultKind = "slow-machine"
 )
 
 // TargetKind is what the index of a fault refers to.
@@ -40,6 +44,8 @@ type Fault struct {
 	Index  int
 	// StartSeconds counts from the end of the baseline. A DurationSeconds of 0 is forever.
 	StartSeconds, DurationSeconds float64
+	// Factor is that of FaultSlowDisk and FaultSlowMachine.
+	Factor float64
 }
 
 func (c *simulatedCluster) findTargets(ctx context.Context, fault Fault) ([]*node, error) {
@@ -72,8 +78,11 @@ func (c *simulatedCluster) findTargets(ctx context.Context, fault Fault) ([]*nod
 
 // runFault returns when the fault has ended, or else when it has begun and lasts forever.
 func (c *simulatedCluster) runFault(ctx context.Context, fault Fault) error {
-	if !slices.Contains([]FaultKind{FaultKill, FaultPause, FaultCutOff}, fault.Kind) {
+	if !slices.Contains([]FaultKind{FaultKill, FaultPause, FaultCutOff, FaultSlowDisk, FaultSlowMachine}, fault.Kind) {
 		return fmt.Errorf("unknown fault kind %q", fault.Kind)
+	}
+	if (fault.Kind == FaultSlowDisk || fault.Kind == FaultSlowMachine) && fault.Factor < 1 {
+		return fmt.Errorf("a fault of kind %q needs a Factor of at least 1, not %v", fault.Kind, fault.Factor)
 	}
 	time.Sleep(convertSeconds(fault.StartSeconds))
 	targets, err := c.findTargets(ctx, fault)
@@ -81,22 +90,26 @@ func (c *simulatedCluster) runFault(ctx context.Context, fault Fault) error {
 		return err
 	}
 	for _, target := range targets {
-		c.world.runLocked(func() { c.beginFault(fault.Kind, target) })
+		c.world.runLocked(func() { c.beginFault(fault, target) })
 	}
 	if fault.DurationSeconds == 0 {
 		return nil
 	}
 	time.Sleep(convertSeconds(fault.DurationSeconds))
 	for _, target := range targets {
-		c.endFault(fault.Kind, target)
+		c.endFault(fault, target)
 	}
 	return nil
 }
 
 // beginFault expects the world's mutex to be held.
-func (c *simulatedCluster) beginFault(kind FaultKind, target *node) {
+func (c *simulatedCluster) beginFault(fault Fault, target *node) {
 	target.hasHadFault = true
-	switch kind {
+	switch fault.Kind {
+	case FaultSlowDisk:
+		target.disk.extraTimeFactor = fault.Factor - 1
+	case FaultSlowMachine:
+		target.machine.model = c.scenario.StorageMachine.divideSpeed(fault.Factor)
 	case FaultKill:
 		target.cancel()
 		target.process.killProcess()
@@ -110,8 +123,11 @@ func (c *simulatedCluster) beginFault(kind FaultKind, target *node) {
 	}
 }
 
-func (c *simulatedCluster) endFault(kind FaultKind, target *node) {
-	switch kind {
+func (c *simulatedCluster) endFault(fault Fault, target *node) {
+	switch fault.Kind {
+	case FaultSlowDisk, FaultSlowMachine:
+		fault.Factor = 1
+		c.world.runLocked(func() { c.beginFault(fault, target) })
 	case FaultKill:
 		c.startNode(target)
 	case FaultPause:

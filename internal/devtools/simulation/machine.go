@@ -83,6 +83,14 @@ func (machine *machine) reserveProcessor(readyTime time.Time, cost time.Duration
 	return machine.processor.reserveTime(readyTime, cost/time.Duration(machine.model.CoreCount))
 }
 
+func (model MachineModel) divideSpeed(factor float64) MachineModel {
+	model.LinkBytesPerSecond /= factor
+	model.PacketMicroseconds *= factor
+	model.ByteNanoseconds *= factor
+	model.HandshakeMicroseconds *= factor
+	return model
+}
+
 func (model MachineModel) getPacketCost(sent packet) time.Duration {
 	nanoseconds := 1000*model.PacketMicroseconds + model.ByteNanoseconds*float64(len(sent.payload))
 	return time.Duration(nanoseconds)
