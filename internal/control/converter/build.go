@@ -164,12 +164,9 @@ func (current *volumeBuild) updateLayout() (err error) {
 		current.builders = upNodes
 	}
 	// A small volume has jobs only for its first builders, which must not always be the nodes with the lowest IDs.
-	// A rack's repair keeps that order, because on all nodes at once it would begin with a burst of handshakes.
-	if !volume.Operation.IsRepair() {
-		rand.Shuffle(len(current.builders), func(a, b int) {
-			current.builders[a], current.builders[b] = current.builders[b], current.builders[a]
-		})
-	}
+	rand.Shuffle(len(current.builders), func(a, b int) {
+		current.builders[a], current.builders[b] = current.builders[b], current.builders[a]
+	})
 	return err
 }
 

@@ -166,3 +166,26 @@ func TestProgressCommitsOfAllBuildsHaveOneRate(t *testing.T) {
 		require.Equal(t, expected, interval, "%d builds", buildCount)
 	}
 }
+
+// F1120: a small volume has jobs only for its first builders, so the node with the lowest ID built all of its repairs.
+func TestRepairsBeginWithDifferentBuilders(t *testing.T) {
+	state, environment := controltest.NewCappedSplit(t)
+	state.IsSealed, environment.Map.Policies = true, nil
+	lost := environment.Map.Nodes[state.Shards[0].Node]
+	lost.State = cluster.NodeLost
+	environment.Map = environment.Map.ApplyDelta(cluster.Delta{Version: environment.Map.Version + 1, Nodes: []cluster.Node{lost}})
+	step := planner.Decide(state, environment)
+	require.Equal(t, planner.Begin, step.Action, step.Err)
+	state.Volume = *step.Next
+	require.True(t, state.Operation.IsRepair())
+
+	firstBuilders := map[topology.NodeID]bool{}
+	for range 200 {
+		current := &volumeBuild{
+			stepRunner: &stepRunner{state: state, environment: environment}, rows: shard.RowSet{state.Code.DataSlots: shard.NewRanges(0, 1)},
+		}
+		require.NoError(t, current.updateLayout())
+		firstBuilders[current.builders[0]] = true
+	}
+	require.Greater(t, len(firstBuilders), state.Code.DataSlots/2)
+}
