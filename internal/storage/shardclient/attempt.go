@@ -124,6 +124,9 @@ func (job *reconstruction) runAttempt(
 				current.plans = nil
 				continue
 			}
+			if slowSourceTicks != nil {
+				current.recordStragglers(current.plans[index])
+			}
 			err := current.deliverPlan(ctx, current.plans[index])
 			if _, isCorrupt := errors.AsType[*storage.CorruptSourceError](err); !isCorrupt {
 				return err

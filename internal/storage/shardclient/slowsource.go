@@ -1,7 +1,6 @@
 package shardclient
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -16,12 +15,33 @@ import (
 // slowSourceExpiry is how long a builder avoids a slow source before it reads from it again.
 const slowSourceExpiry = time.Minute
 
-// slowSources holds the time.Time at which each topology.NodeID has last reported a slow read.
+// stragglerFactor times the median input of a plan makes a source slow, if that is storage.SlowReadDuration or more.
+const stragglerFactor = 4
+
+// slowSources holds the time.Time at which each topology.NodeID has last reported a slow read, or has been a straggler.
 type slowSources struct{ reportTimes sync.Map }
 
 func (sources *slowSources) recordReport(id topology.NodeID, hasSlowReads bool) {
 	if hasSlowReads {
 		sources.reportTimes.Store(id, time.Now())
+	}
+}
+
+// recordStragglers finds what no single disk call shows: a source whose disk, link, processor or pace has a queue that
+// the other sources of plan do not have. plan has all of its inputs.
+func (current *attempt) recordStragglers(plan *candidatePlan) {
+	if len(plan.fetches) == 0 {
+		return
+	}
+	var durations []time.Duration
+	for _, input := range plan.fetches {
+		durations = append(durations, input.duration)
+	}
+	median := slices.Sorted(slices.Values(durations))[(len(durations)-1)/2]
+	for _, input := range plan.fetches {
+		// The builder's own read may wait for memory, and another input in its place would cross the network.
+		isStraggler := input.duration >= max(storage.SlowReadDuration, stragglerFactor*median) && input.source.Peer != *current.builder
+		current.client.slowSources.recordReport(input.source.Peer.ID, isStraggler)
 	}
 }
 
@@ -35,12 +55,22 @@ func (job *reconstruction) mayAvoidSlowSources() bool {
 	return job.builder != nil && !job.waitsForSources
 }
 
-// avoidSlowSources returns a plan of a repair without the slow sources if that needs no more inputs, and otherwise
-// plan.
+// avoidSlowSources returns a plan of a repair that omits as many slow sources as it can without more inputs.
 func (current *attempt) avoidSlowSources(plan *candidatePlan) *candidatePlan {
-	if isSlow := current.client.slowSources.isSlow; current.mayAvoidSlowSources() &&
-		slices.ContainsFunc(plan.Sources, isSlow) {
-		return cmp.Or(current.findAlternativePlan(plan, isSlow), plan)
+	isSlow := current.client.slowSources.isSlow
+	if !current.mayAvoidSlowSources() || !slices.ContainsFunc(plan.Sources, isSlow) {
+		return plan
+	}
+	var omitted []topology.NodeID
+	for _, slow := range current.sources {
+		if !isSlow(slow) {
+			continue
+		}
+		if alternative := current.findAlternativePlan(plan, func(source storage.Location) bool {
+			return source.Peer.ID == slow.Peer.ID || slices.Contains(omitted, source.Peer.ID)
+		}); alternative != nil {
+			plan, omitted = alternative, append(omitted, slow.Peer.ID)
+		}
 	}
 	return plan
 }

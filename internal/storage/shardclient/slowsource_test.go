@@ -89,3 +89,27 @@ func countSlowReadsOfLastRepair(t *testing.T, targetNodes ...int) int64 {
 	}
 	return readCount.Load()
 }
+
+// No disk call of the source takes storage.SlowReadDuration, but its first read waits in the disk's queue for longer.
+func TestRepairDecodesAroundASourceWithAQueue(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
+	t.Parallel()
+	volume := storagetest.NewVolume(t, erasure.Nested, storagetest.WideProfile)
+	volume.AppendFullRow(1)
+	service, isOccupied := volume.Nodes[1].Service, make(chan struct{})
+	service.SetCaps(0.1, 0.3, 1e9)
+	go func() {
+		_ = service.GetScheduler().RunOperation(t.Context(), func() error {
+			close(isOccupied)
+			time.Sleep(5 * time.Second)
+			return nil
+		})
+	}()
+	<-isOccupied
+	repairSlotZero(t, volume)
+	readCount := injectSlowReadErrors(volume, func() {})
+	repairSlotZero(t, volume)
+	require.Zero(t, readCount.Load(), "reads of the source in the second repair")
+}
