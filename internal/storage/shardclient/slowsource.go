@@ -104,10 +104,14 @@ func (current *attempt) hedgeSlowSources(ctx context.Context) {
 		storage.SlowReadDuration/2,
 	)
 	defer cancel()
+	// While inputs still arrive, the others may be waiting for their dials, and each ping would add a handshake.
+	isAdvancing := slices.ContainsFunc(current.fetches, func(input *fetch) bool {
+		return input.isDone && time.Since(input.startedAt)-input.duration < storage.SlowReadDuration/2
+	})
 	for _, input := range pending {
 		slowSources.recordReport(
 			input.source.Peer.ID,
-			current.client.rpc.GetDiskDelay(pingCtx, input.source.Peer) >= storage.SlowReadDuration,
+			!isAdvancing && current.client.rpc.GetDiskDelay(pingCtx, input.source.Peer) >= storage.SlowReadDuration,
 		)
 	}
 	if !slices.ContainsFunc(pending, func(input *fetch) bool { return slowSources.isSlow(input.source) }) {
