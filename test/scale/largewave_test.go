@@ -150,9 +150,11 @@ func (w *largeWave) runWave(ctx context.Context, phase string, profile erasure.P
 func (w *largeWave) followProgress(ctx context.Context, phase string) error {
 	// maxNewVolumeCount allows for the volumes that clients are writing.
 	const maxNewVolumeCount = 4
+	require.Greater(w.tb, *waveVolumeCount, 100*w.tabletCount, "a shorter wave may end before the first sample")
 	startedAt, finishSeconds, workerStates := time.Now(), map[tablet.ID]float64{}, counters{}
 	var statusLatencies []time.Duration
 	var unansweredCount int
+	hasBegun := map[tablet.ID]bool{}
 	for len(finishSeconds) < w.tabletCount {
 		if err := clock.Sleep(ctx, progressInterval); err != nil {
 			return err
@@ -163,7 +165,9 @@ func (w *largeWave) followProgress(ctx context.Context, phase string) error {
 			func(report reporting.TabletReport) {
 				id, volumeCount := report.Membership.Tablet, report.Summary.Conversion.VolumeCount
 				remainingCount += volumeCount
-				if !report.IsOutdated && volumeCount <= maxNewVolumeCount && finishSeconds[id] == 0 {
+				// The first summaries may precede the wave.
+				hasBegun[id] = hasBegun[id] || volumeCount > maxNewVolumeCount
+				if hasBegun[id] && !report.IsOutdated && volumeCount <= maxNewVolumeCount && finishSeconds[id] == 0 {
 					finishSeconds[id] = time.Since(startedAt).Seconds()
 				}
 			})
