@@ -93,7 +93,11 @@ func (client *Client) planDrain(ctx context.Context, selected selection, allowsO
 	}
 	preview, err := reporting.CollectPreviews(ctx, client.Cluster, selected.Map, request)
 	if preview.Refusals.VolumeCount > 0 {
-		reasons = append(reasons, describeRefusals(preview.Refusals, "cannot move"))
+		reason := describeRefusals(preview.Refusals, "cannot move")
+		if preview.IsDrainTruncated() {
+			reason = "at least " + reason
+		}
+		reasons = append(reasons, reason)
 	}
 	return newDrainPlan(selected, usage, preview.CopiedBytes, reasons), err
 }
@@ -241,7 +245,7 @@ type DrainPlan struct {
 	StoredBytes  int64       `json:"stored_bytes"`
 	ReplicaCount int         `json:"replica_count"`
 	// CopiedBytesByCohort is what the other nodes of each cohort would receive. It includes the shards that must move
-	// with those of Nodes, and omits the volumes that cannot move or are moving already.
+	// with those of Nodes, and omits the volumes that cannot move or are moving already. It is incomplete if many cannot.
 	CopiedBytesByCohort map[string]int64 `json:"copied_bytes_by_cohort"`
 	DestinationCount    int              `json:"destination_count"`
 	// DurationSeconds is estimated from the repair cap and the rates of the disks.

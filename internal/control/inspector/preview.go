@@ -25,6 +25,9 @@ func subtractFreeBytes(preview *cluster.Map, id topology.NodeID, byteCount int64
 // planDrain subtracts the copies of the returned step from the free space in draining, so that later volumes cannot use
 // it again.
 func planDrain(preview *reporting.Preview, state volumemeta.VolumeState, draining planner.Environment) planner.Step {
+	if preview.IsDrainTruncated() {
+		return planner.Step{}
+	}
 	step := planner.PlanDrain(state, draining)
 	// The nodes have already subtracted the leases of a move in progress.
 	if step.Action == planner.Begin && !state.Operation.IsMove() {

@@ -115,6 +115,15 @@ type Preview struct {
 	CopiedBytes NodeBytes
 }
 
+// MaxDrainRefusalCount is the number of refused volumes at which the preview of a drain ends. One suffices to refuse the
+// drain, and each costs a search of all nodes.
+const MaxDrainRefusalCount = 32
+
+// IsDrainTruncated reports whether the preview of a drain may have omitted volumes.
+func (preview *Preview) IsDrainTruncated() bool {
+	return preview.Refusals.VolumeCount >= MaxDrainRefusalCount
+}
+
 // NewPreview returns the preview of no volume.
 func NewPreview() *Preview { return &Preview{MinTolerance: math.MaxInt32, CopiedBytes: NodeBytes{}} }
 
@@ -171,7 +180,9 @@ func CollectPreviews(
 		if err != nil {
 			return Preview{}, err
 		}
-		total.addPreview(preview)
+		if total.addPreview(preview); total.IsDrainTruncated() {
+			break
+		}
 	}
 	return *total, nil
 }
