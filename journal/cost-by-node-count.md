@@ -59,3 +59,48 @@ A second profile, of all 12 servers, had about 2,900 handshakes of 0.7 ms in tha
 
 Cheaper commits then halved the cost of packing on 66 nodes, so the handshakes weigh more. Three runs had 1.5, 3.0 and 1.4 for packing, and 1.3, 1.4 and 1.5 for the split: **the limit of 1.5 has no margin**.
 In two further profiles, dials took 4.0 and 7.4 CPU s of a packing. The second had 6 elections on the overloaded machine, and each new leader dials all nodes of its volumes again.
+
+## Busy cores
+
+Packing took up to 28 times the metadata CPU on busy cores. That was an overload that fed itself. With 1,485 nodes on 5 cores, `gc` delayed the probes by 5 s, and after 80 s
+there were 9,071 failed registrations, 490 failed steps and 49,000 connections. No node was marked down. [F1150](bugs/f1150-late-probes-overload-the-seeds.md) removes that loop, and [F1156](bugs/f1156-leader-changes-repeat-the-audits.md) is a second one.
+
+On 32 otherwise idle cores of a virtual machine, whose processors waited for 92 s, one run after F1150 had the ratios 1.3 (PUT), 2.4 (packing), 1.9 (split) and 1.8 (merge). **That misses the limit of 1.5.** It was not profiled, and the earlier code was not run beside it.
+
+## 10,032 nodes
+
+`BenchmarkSite` with 304 nodes per rack, 33 one-core metadata servers, 66 tablets, 2,000 objects and 100 requests/s. One run, on 20 cores of which other work took about a quarter, in 27 GB.
+
+| Phase | Seconds | Read p99 ms | Refusals | Elections |
+|---|---|---|---|---|
+| Start | 44; in a second run 69 | | | 43 |
+| Clients | | 175 | 0 | 0 |
+| Split of 315 volumes | 15 | 258 | 0 | 0 |
+| Split through the loss of a rack | 48 | 17,300 | 0 | 14 |
+| Restart of all metadata servers, until `status` answers | 44 | | Not counted | |
+| `status` after that | 1.0 to 2.8 | | | |
+
+The run was stopped before it read all objects back. The traffic verified each answer.
+
+The root's leader is the limit. It takes 31% of a core without background work, got 35% in the rack's loss, and then lost its leadership several times. All idle servers take 2.4 cores, of which probes are the largest item.
+
+| Change | Share before it | Gain |
+|---|---|---|
+| [Host names](bugs/f1154-host-names-cost-the-square-of-their-count.md) in linear time, and one edit for the registrations of all relays | 30% and 7% of the root's leader in the start | Together, from no end after 150 s to 44 s |
+| No table of lineage heads per probe round and registration | 13% of the root's leader in the rack's loss | Not measured |
+| `ListNodes` allocates its result once, and the root's witnesses copy no records | 5% of all servers in the rack's loss | Not measured |
+
+Each change of a node still copies the node table on every server, and `allocator.hasEnoughNodes` lists all nodes twice (1% in the rack's loss).
+
+## Requests against 275d141b
+
+`bench/request-cost.py --sizes-kib 4,128 --load-mib 4096` on 32 idle cores, alternately. Cells give the CPU ms of three runs. The ranges overlap, except for a GET of 128 KiB (2% more). A GET of 4 KiB cost 4 to 19% more in each pair, which was not traced.
+
+| Request | 275d141b | 901df657 |
+|---|---|---|
+| PUT, 4 KiB | 4.31, 4.18, 3.63 | 4.11, 4.33, 3.71 |
+| GET, 4 KiB | 1.30, 1.15, 1.05 | 1.35, 1.37, 1.12 |
+| DELETE, 4 KiB | 1.53, 1.53, 1.25 | 1.45, 1.60, 1.32 |
+| PUT, 128 KiB | 11.24, 7.36, 6.71 | 7.65, 7.38, 7.81 |
+| GET, 128 KiB | 1.83, 1.82, 1.83 | 1.87, 1.85, 1.87 |
+| DELETE, 128 KiB | 1.97, 1.79, 1.82 | 1.87, 1.96, 1.86 |

@@ -25,7 +25,7 @@ One run each, on a shared machine. Each row includes those above it.
 | F1152 | 30 s | No end after 90 s |
 | No search while the first seed closes a half-closed connection | 29 s | No end after 50 s: with a full accept queue, that check fails too |
 | The search uses that check instead of handshakes | | 69 s. The next `gc` collapsed for 60 s |
-| F1153; other seeds only after 30 to 60 rounds | | 38 s. No collapse in `gc` |
+| F1153; other seeds only after 30 to 60 rounds | | 38 s. No node registered again in the next `gc`, but that had not ended after 2 minutes on the saturated cores |
 
 A restore must hear of a node within 8 s, also if most seeds are paused ([F22](f22-restore-misses-running-nodes.md)). So no backoff by time can replace the check.
 An accepted connection is no sign of life either, because the kernel accepts for a paused process.
