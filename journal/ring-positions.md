@@ -39,7 +39,7 @@ At the full size of 4,096 + 720 MiB, on 32 idle cores, d0caf62a takes 22.6, 23.3
 ## What stands in the way
 
 **The target is met only from about 3 passes of volumes on.** With 21 volumes on 18 nodes the placement allows 1.04 times the limit, and the split takes 1.23 to 1.26 times what the placement allows.
-That factor is the [start, the tail and the strict cap](wave-rate.md#what-remains), and leaves 4% for placement. Five volumes on six positions need 13%, whichever they are.
+That factor is the [start, the tail and the strict cap](wave-rate.md#what-remains), and leaves 4% for placement. Five volumes on six positions needed 7 to 21%.
 They also take 1.3 to 1.5 times their bound, because the busiest sources still build.
 
 | Not adopted | Split of 4.7 GiB in a prototype | Reason |

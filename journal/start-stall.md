@@ -21,7 +21,7 @@ The root committed one index at a time for all tablets, and a tablet held its lo
 | Open the successors before the seals | Not built. It saves no commit beyond the prefetch, and idle tablets would open volumes |
 | Pace the seals of `gc` like those of a wave | Rejected; see below |
 
-The slowest PUT in ms, with 24 tablets and 30 PUT/s, in three alternating runs. The runs on 6 and on 24 cores shared one disk. The first five changes were measured together, not one by one.
+The slowest PUT in ms, with 24 tablets and 30 PUT/s, in three alternating runs. The runs on 6 and on 24 cores shared one disk.
 
 | Cores | Version | `gc` | Split | Merge |
 |---|---|---|---|---|
@@ -33,6 +33,15 @@ The slowest PUT in ms, with 24 tablets and 30 PUT/s, in three alternating runs. 
 | 32 | All six (d0caf62a) | 210, 308, 470 | 31, 71, 127 | |
 
 On 6 cores the PUTs over 200 ms in `gc` fell from 38 to 77 to 20 to 31, and on 24 cores from 12 to 33 to 1 to 16. On 32 cores the gain in `gc` is within the noise.
+
+Step by step on 4 cores of a shared machine, with the split first, in three alternating runs:
+
+| Version | Split | `gc` |
+|---|---|---|
+| 514ecf77 | 1,194, 1,585, 1,616 | 1,065, 1,405, 1,933 |
+| The first four changes, which keep the root off the path | 941, 1,036, 1,095 | 704, 783, 878 |
+| And gateways drop reservations, whose gain is within the noise | 721, 910, 1,721 | 791, 1,038, 1,211 |
+| And sparse volumes pass on their indexes | 668, 792, 1,048 | 397, 509, 772 |
 
 ## What stands in the way
 
