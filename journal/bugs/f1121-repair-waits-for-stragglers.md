@@ -18,3 +18,7 @@
 - **What remains.** Each builder waits for a straggler once a minute, and a repair waits for a slow target whose calls take under a second. A split cannot avoid a slow source without more bytes.
   With a disk at a hundredth of its speed, which also counted as hung once, a split sent 1.13 times the minimum. That was not traced.
 - **Test.** `TestRepairDecodesAroundASourceWithAQueue`.
+
+**On real processes.** 33 nearly full nodes lost a rack in a wave, under reads and writes. Two nodes had 100 ms added to each disk call, and a third stalled twice a second. The files were in memory, so the cache was warm.
+In a merge the repair ended 24 s after the loss. In a split it ended after 31 s, and after 112 s while a second cluster shared the 4 cores; that run was not traced. Without slow nodes it takes 19 s.
+The split itself took 4 minutes in the second run, and was at 99% after 157 s in the first. Every read was right.
