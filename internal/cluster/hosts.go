@@ -260,3 +260,18 @@ func (current *Map) GroupHostsInSeveralRacks() map[string][]Node {
 	})
 	return hostNodes
 }
+
+// HasUncertainHosts reports whether all running storage nodes share one machine, while an absent one has another. That
+// is a test cluster after a reboot, whose addresses are hosts, or a cluster whose other machines are down.
+func (current *Map) HasUncertainHosts() bool {
+	runningMachines, allMachines := map[clock.MachineID]bool{}, map[clock.MachineID]bool{}
+	for _, node := range current.Nodes {
+		if node.Machine != 0 && node.IsPermanentStorage() {
+			allMachines[node.Machine] = true
+			if node.IsRunning() {
+				runningMachines[node.Machine] = true
+			}
+		}
+	}
+	return current.FormatVersion >= release.Level5 && len(runningMachines) == 1 && len(allMachines) > 1
+}

@@ -19,4 +19,7 @@
   `upgrade finalize` is refused while it would mark a node down. The root's leader visits all nodes twice after each change of one.
 - **Limit.** A stripe that the move itself has given 4 chunks in a rack has them until its repair or relocation. `status` is degraded meanwhile.
 - **Tests.** `TestWritesSurviveTheRackOfAnUnconfirmedNode`, `TestShardsOfAnUnconfirmedNodeAreRebuilt`, `TestRackConflicts`, `TestFinalizationIsRefusedBesideARackConflict`.
-  The three scripts of [F737](f737-writes-to-unprotected-volumes.md) run `wait healthy` before the confirmation, which was this bug. They need that line removed.
+  The three scripts of [F737](f737-writes-to-unprotected-volumes.md) run `wait healthy` before the confirmation, which was this bug. That of F738 now times out there. The two of F737 have no data by then, and pass.
+  The manual of 275d141b does not prescribe that order: it says to run `node confirm` after the node's start. Its loop that restarts every node does wait for health, so the changelog tells those who move racks with it to confirm first.
+  The replacements wait until `status` shows `unconfirmed rack`, instead of that `wait healthy`, and all three pass. No open volume uses a node with a conflict, so F737 itself is now shown only by its Go tests.
+- **Regressions.** [F1181](f1181-no-root-witness.md) and [F1182](f1182-partly-confirmed-rack.md).

@@ -78,8 +78,9 @@ func RaiseFailureDomain(current *cluster.Map) cluster.Config {
 		next.DeclinedDomain = min(next.DeclinedDomain, getCommonDomain(nodes, profiles))
 	}
 	nodes = slices.DeleteFunc(nodes, func(node cluster.Node) bool { return !node.IsUpStorage() })
-	if domain := getCommonDomain(nodes, profiles); domain > next.DeclinedDomain {
-		next.FailureDomain = max(next.FailureDomain, domain)
+	if domain := getCommonDomain(nodes, profiles); domain > max(next.DeclinedDomain, next.FailureDomain) &&
+		!current.HasUncertainHosts() {
+		next.FailureDomain = domain
 	}
 	return next
 }

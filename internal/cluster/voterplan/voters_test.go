@@ -319,3 +319,14 @@ func TestVoterPlacementSettlesAfterRandomChanges(t *testing.T) {
 		require.Equal(t, intactMap.SurvivesRackLoss(initial), intactMap.SurvivesRackLoss(members), "seed %d", seed)
 	}
 }
+
+// F1181.
+func TestNodesThatAreLostForARackConflictStayRootWitnesses(t *testing.T) {
+	clusterMap, peers := newRackMap("abcdef")
+	for reason, expected := range map[cluster.DownReason][]topology.Peer{cluster.RackConflict: peers, cluster.NoAnswer: nil} {
+		lost := clusterMap.PreviewNodes(cluster.ListNodeIDs(clusterMap.ListMetadataNodes()), func(node *cluster.Node) {
+			node.State, node.DownReason = cluster.NodeLost, reason
+		})
+		require.ElementsMatch(t, expected, ListRootWitnesses(lost), reason)
+	}
+}

@@ -31,7 +31,7 @@ func ListRootWitnesses(current *cluster.Map) []topology.Peer {
 
 func selectRootWitnesses(current *cluster.Map) (witnesses []topology.Peer) {
 	root := current.Tablets[metadata.RootTablet]
-	ids := current.SelectNodeIDs(func(node cluster.Node) bool { return !node.State.NeedsRebuild() })
+	ids := current.SelectNodeIDs(cluster.Node.IsExpectedToAnswer)
 	rackCounts, indexesInRack := map[string]int{}, map[topology.NodeID]int{}
 	for _, isMember := range []bool{false, true} {
 		for _, id := range ids {

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"restripe/internal/base/errkind"
+	"restripe/internal/base/release"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
@@ -62,6 +63,11 @@ func admitNode(
 	if err := checkJoinedHost(holders, node, reply); err != nil || isKnown {
 		return err
 	}
+	if holder.ID == 0 && !reply.HasJoined {
+		if err := checkJoinedMachine(editor, holders, reply.Info); err != nil {
+			return err
+		}
+	}
 	// Only a restore forgets a node of this cluster. Any other is from an init whose volume IDs this one reuses.
 	mayFollowBackup := editor.Restore.Epoch > 0 && reply.InitializationID == editor.InitializationID
 	if reply.HasJoined && reply.Info.HasRole(config.RoleStorage) && !mayFollowBackup {
@@ -100,6 +106,8 @@ func ClaimName(editor mapstore.Editor, holders map[string]cluster.Node, info clu
 		delete(holders, node.Name)
 	}
 	switch {
+	case !isHeld && !isKnown:
+		node = newFirstRecord(editor, info)
 	case !isHeld || holder.ID == info.ID:
 	case hasName:
 		holder.Name = node.Name
@@ -122,6 +130,17 @@ func ClaimName(editor mapstore.Editor, holders map[string]cluster.Node, info clu
 	holders[info.Name] = next
 	editor.UpdateNode(node, next)
 	return nil
+}
+
+// newFirstRecord returns the record that precedes a node with a new name. A node that joins a renamed rack before the
+// confirmation inherits the recorded rack, because one rack would otherwise be recorded as two.
+func newFirstRecord(editor mapstore.Editor, info cluster.NodeInfo) (node cluster.Node) {
+	if editor.FormatVersion >= release.Level5 && info.HasRole(config.RoleStorage) {
+		if rack := editor.GetRackConflicts().FindRecordedRack(info.Rack); !cluster.IsSameRack(rack, info.Rack) {
+			node.Rack, node.Cohort = rack, info.Cohort
+		}
+	}
+	return node
 }
 
 // newReplacedNode returns the record of a node whose name a new disk has taken.

@@ -5,8 +5,11 @@ import (
 	"slices"
 
 	"restripe/internal/base/errkind"
+	"restripe/internal/base/release"
+	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/control/coordinator/liveness"
+	"restripe/internal/control/coordinator/mapstore"
 )
 
 // ErrHostInTwoRacks refuses a node whose host is in another rack. A stripe could otherwise have more chunks on that
@@ -40,6 +43,38 @@ func checkJoinedHost(holders map[string]cluster.Node, recorded cluster.Node, rep
 	return checkHostRack(peers, reply.Info)
 }
 
+// checkJoinedMachine refuses a node with a new name whose host has another rack under another of its names.
+func checkJoinedMachine(editor mapstore.Editor, holders map[string]cluster.Node, info cluster.NodeInfo) error {
+	if editor.FormatVersion < release.Level5 || info.Machine == 0 {
+		return nil
+	}
+	hasOtherRack, hasOtherMachine := false, false
+	for _, holder := range holders {
+		if holder.Machine != info.Machine {
+			hasOtherMachine = true
+		} else if (holder.Host == "" || info.Host == "") && !holder.IsInRack(info.Rack) {
+			hasOtherRack = true
+		}
+	}
+	// The preview copies all nodes, so it is skipped if it cannot have a conflict.
+	if !hasOtherRack || !hasOtherMachine {
+		return nil
+	}
+	node := mapstore.ApplyInfo(newFirstRecord(editor, info), info)
+	return checkHostConflict(editor.PreviewMap().ApplyDelta(cluster.Delta{Nodes: []cluster.Node{node}}), node.ID)
+}
+
+// checkHostConflict fails if the host of the node id, under any of its names, has a rack conflict in next.
+func checkHostConflict(next *cluster.Map, id topology.NodeID) error {
+	node := next.Nodes[id]
+	if next.FormatVersion < release.Level5 || !next.GetRackConflicts().HasOtherRackOnHost(node) {
+		return nil
+	}
+	return ErrHostInTwoRacks.Errorf("node %s would have the rack %s, and other nodes of its host %s have another: "+
+		"give all nodes of the host one rack, and confirm a change for all with `--host %[3]s`",
+		node.Name, node.Rack, node.GetPlacementNode().Host)
+}
+
 // checkSeedRacks applies checkHostRack to each pair of the first nodes of a cluster.
 func checkSeedRacks(seeds []cluster.Node) error {
 	for _, seed := range seeds {
@@ -61,5 +96,5 @@ func checkConfirmedRack(next *cluster.Map, confirmed cluster.Node) error {
 				confirmed.Name, confirmed.Rack, peer.Name, peer.Rack, confirmed.GetHost())
 		}
 	}
-	return nil
+	return checkHostConflict(next, confirmed.ID)
 }

@@ -148,8 +148,7 @@ type protectionResult struct {
 func (publisher *Publisher) listPendingNodes(clusterMap *cluster.Map) []cluster.Node {
 	return clusterMap.ListNodes(func(node cluster.Node) bool {
 		receipt, _ := publisher.receipts.Load(node.ID)
-		isExpected := !node.State.NeedsRebuild() || node.IsUpOrInRackConflict()
-		return isExpected && receipt != publisher.newProtectionReceipt(clusterMap, node.ID)
+		return node.IsExpectedToAnswer() && receipt != publisher.newProtectionReceipt(clusterMap, node.ID)
 	})
 }
 

@@ -82,7 +82,10 @@ func finalizeUpgrade(editor mapstore.Editor, _ metadata.Empty) error {
 
 // refuseRackConflicts keeps the activation of release.Level5 from marking nodes down.
 func refuseRackConflicts(clusterMap *cluster.Map) error {
-	conflicts := clusterMap.GetRackConflicts()
+	// Level 5 unifies further names of hosts.
+	next := clusterMap.Config
+	next.FormatVersion = release.Level5
+	conflicts := clusterMap.ApplyDelta(cluster.Delta{Config: &next}).GetRackConflicts()
 	nodes := clusterMap.ListNodes(func(node cluster.Node) bool { return node.IsRunning() && conflicts.HasNode(node) })
 	if clusterMap.FormatVersion >= release.Level5 || len(nodes) == 0 {
 		return nil

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/base/clock"
 	"restripe/internal/base/release"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
@@ -106,4 +107,19 @@ func TestFinalizationIsRefusedBesideARackConflict(t *testing.T) {
 		return nil
 	})
 	require.Equal(t, release.MaxLevel, f.MustEditMap(finalize).RequiredLevel)
+}
+
+// F1180.
+func TestFinalizationIsRefusedBesideAMachineInTwoRacks(t *testing.T) {
+	var nodes []cluster.Node
+	for index := range 4 {
+		nodes = append(nodes, cluster.Node{State: cluster.NodeUp, NodeInfo: cluster.NodeInfo{
+			ID: topology.NodeID(index + 1), Address: fmt.Sprintf("192.0.2.%d:7100", index+1), Rack: fmt.Sprint("r", index),
+			Machine: clock.MachineID(max(index, 1)), Roles: []config.Role{config.RoleStorage},
+		}})
+	}
+	current := new(cluster.Map).ApplyDelta(cluster.Delta{
+		Config: &cluster.Config{FormatVersion: release.Level5 - 1}, Nodes: nodes,
+	})
+	require.ErrorContains(t, refuseRackConflicts(current), "would count as down")
 }

@@ -1,0 +1,79 @@
+package membership
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/base/release"
+	"restripe/internal/base/topology"
+	"restripe/internal/cluster"
+	"restripe/internal/control/coordinator/liveness"
+	"restripe/internal/control/coordinator/mapstore"
+	"restripe/internal/placement"
+)
+
+func (f hostFixture) editNodes(change func(*cluster.Node), ids ...topology.NodeID) *cluster.Map {
+	return f.MustEditMap(func(editor mapstore.Editor) error {
+		for _, id := range ids {
+			node := editor.Nodes[id]
+			change(&node)
+			editor.PutNode(node)
+		}
+		return nil
+	})
+}
+
+func listConflictIDs(current *cluster.Map) []topology.NodeID {
+	return current.SelectNodeIDs(current.GetRackConflicts().HasNode)
+}
+
+// F1180.
+func TestMachineWithTwoAddressesHasOneRack(t *testing.T) {
+	f := newMachineFixture(t, release.Level5, wideHostProfile, 5, 4)
+	// A loopback address would exempt the host.
+	f.editNodes(func(node *cluster.Node) { node.Address = fmt.Sprint("192.0.2.1:", 7000+uint64(node.ID)) }, 1, 2, 3, 4)
+	info := f.initialMap.Nodes[1].NodeInfo
+	info.ID, info.Name, info.Address = 91, "n91", "192.0.2.2:7091"
+	for rack, expected := range map[string]error{"r0": nil, "r1": ErrHostInTwoRacks} {
+		info.Rack = rack
+		require.ErrorIs(t, f.EditMap(t.Context(), func(editor mapstore.Editor) error {
+			return admitNode(editor, mapstore.IndexNameHolders(editor.Map), nil, &liveness.ProbeReply{Info: info})
+		}), expected, rack)
+	}
+
+	labels := cluster.NodeLabels{Rack: "r1", Cohort: "c0"}
+	f.editNodes(func(node *cluster.Node) { node.Address, node.UnconfirmedLabels = "192.0.2.2:7001", &labels }, 1)
+	require.ErrorIs(t, f.EditMap(t.Context(), func(editor mapstore.Editor) error {
+		return confirmLabels(editor, map[topology.NodeID]cluster.NodeLabels{1: labels})
+	}), ErrHostInTwoRacks)
+
+	current := f.editNodes(func(node *cluster.Node) { node.Rack, node.UnconfirmedLabels = "r1", nil }, 1)
+	require.ElementsMatch(t, []topology.NodeID{1, 2, 3, 4}, listConflictIDs(current))
+}
+
+// F1184.
+func TestNewHostJoinsARenamedRackUnderItsRecordedName(t *testing.T) {
+	f := newMachineFixture(t, release.Level5, wideHostProfile, 5, 4)
+	labels := cluster.NodeLabels{Rack: "hall1-r0", Cohort: "c0"}
+	f.editNodes(func(node *cluster.Node) { node.UnconfirmedLabels = &labels }, 1, 2, 3, 4)
+	current := f.addDisk(func(info *cluster.NodeInfo) {
+		info.Address, info.Machine, info.Rack = getHostAddress(10, 91), 77, labels.Rack
+	})
+	require.Empty(t, listConflictIDs(current))
+	require.Equal(t, cluster.NodeUp, current.Nodes[91].State)
+	require.Equal(t, &labels, current.Nodes[91].UnconfirmedLabels)
+}
+
+// F1183.
+func TestOutageOfOneOfTwoMachinesKeepsTheFailureDomain(t *testing.T) {
+	f := newMachineFixture(t, release.Level5, narrowHostProfile, 2, 9)
+	ids := f.initialMap.SelectNodeIDs(cluster.Node.IsPermanentStorage)
+	current := f.editNodes(func(node *cluster.Node) { node.Address = getHostAddress(10+int(node.ID), node.ID) }, ids...)
+	require.Equal(t, placement.NodeDomain, current.FailureDomain)
+	secondMachineIDs := current.SelectNodeIDs(func(node cluster.Node) bool { return node.Machine == 2 })
+	for _, state := range []cluster.NodeState{cluster.NodeDown, cluster.NodeLost, cluster.NodeUp} {
+		require.Equal(t, placement.NodeDomain, f.setNodeStates(state, secondMachineIDs...).FailureDomain, state)
+	}
+}
