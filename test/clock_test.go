@@ -318,3 +318,30 @@ func TestLeaderThatStartsWithWrongClock(t *testing.T) {
 	requireLocked(t, client, bucket, before)
 	requireRetainedForOneDay(t, client, bucket, putAndStat(t, client, bucket, "after", "content"))
 }
+
+// F831.
+func TestMaintenanceDelaysPackingButNotTheRewriteOfOverdueRows(t *testing.T) {
+	cluster := startSkewedCluster(t, "--nodes", "4", "--racks", "4", "--gateways", "1", "--data-slots", "3",
+		"--parity-slots", "1", "--profile", "3+1", "--pack-delay", "1s", "--garbage-delay", "0s")
+	nodes, objects := cluster.readManifest().Nodes, cluster.putObjects("packed/", []int64{1000, 50_000})
+	cluster.runAdminCommand("gc", "--wait")
+	cluster.runAdminCommand("node", "maintenance", "start", nodes[len(nodes)-1].Name, "--duration", "720h")
+	kept := append(cluster.putObjects("unpacked/", []int64{2000}), objects[1])
+	client := cluster.newS3Client(0)
+	require.NoError(t, client.RemoveObject(t.Context(), bucketName, objects[0].Key, minio.RemoveObjectOptions{}))
+	waitUntil(t, "the row is dirty", func() bool { return cluster.getStatus().Packing.DeadBytes > 0 })
+	stepAllClocks := func(offset time.Duration) {
+		for _, node := range nodes {
+			cluster.stepClock(node.Name, offset)
+		}
+	}
+	stepAllClocks(29 * oneDay)
+	waitUntil(t, "a move has copied the row", func() bool { return cluster.getStatus().Packing.DeadBytes == 0 })
+	require.EqualValues(t, 2000, cluster.getStatus().Packing.UnpackedBytes)
+	stepAllClocks(0)
+	waitUntil(t, "the gateway accepts the client's time", func() bool {
+		_, err := client.StatObject(t.Context(), bucketName, objects[1].Key, minio.StatObjectOptions{})
+		return err == nil
+	})
+	cluster.verifyObjects(kept)
+}

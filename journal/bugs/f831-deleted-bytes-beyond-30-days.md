@@ -4,7 +4,7 @@
 - **Symptom.** A deleted packed object was still in a shard file on day 30.5, while `status` was healthy.
 - **Causes.** No background pass ran while too few nodes were in service for a volume of the full width. And the 28 days of a dirty row ignored the garbage delay, which passes before the row is dirty and again before its old copy is freed.
 - **Fix.** With too few nodes, a pass takes the overdue rows and nothing else. A row is overdue after 28 days less twice the delay.
-  No schedule keeps the promise under a delay of over 14 days, so `init` and `settings` refuse that.
+  The first version also refused a delay of over 14 days, and had no minimum age: see [F1190](f1190-long-garbage-delay-rewrites-rows.md).
 - **Tests.** `TestMaintenanceDelaysPackingButNotTheRewriteOfOverdueRows` and `TestGarbageDelayCountsTowardsTheThirtyDays`.
 - **Cost.** Such a rewrite can open a volume that is narrower or shares nodes, as one in `gc` does, which later needs a merge or a relocation. Rows with an undecodable block are always overdue, and so move then too.
-  A long delay rewrites dirty rows more often. A stored delay of over 14 days stays in effect until the next change of the settings, which must lower it.
+  A long delay rewrites dirty rows more often.

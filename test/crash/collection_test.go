@@ -15,7 +15,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/admin/nodeadmin"
 	"restripe/internal/base/qos"
 	"restripe/internal/cli/display"
 	"restripe/internal/devtools/workload"
@@ -51,34 +50,6 @@ func TestCollectionReportsFilesThatNodesCannotDelete(t *testing.T) {
 	require.NoError(t, c.admin.CollectGarbage(c.ctx, true))
 	require.NoError(t, c.admin.CheckErasure(c.ctx))
 	require.Empty(t, c.findMarker())
-}
-
-// F831. Under the longest garbage delay, a row is overdue as soon as it has a freed member.
-func TestMaintenanceDelaysPackingButNotTheRewriteOfOverdueRows(t *testing.T) {
-	options := newClusterOptions(erasure.Nested, wideProfile)
-	options.settings.GarbageDelay = metadata.MaxGarbageDelay
-	c := startCluster(t, options)
-	c.putContent(markedKey, bytes.Repeat(marker, 300))
-	kept := c.putObjects("kept/", []int64{1000})
-	c.moveObjects(kept)
-	kept = append(kept, c.putObjects("unpacked/", []int64{2000})...)
-	request := nodeadmin.MaintenanceRequest{Duration: time.Hour}
-	request.Names = []string{c.storageNodes[0].settings.Name}
-	_, err := c.admin.StartMaintenance(c.ctx, request, func(string) {})
-	require.NoError(t, err)
-	c.deleteKey(markedKey)
-	require.NoError(t, c.admin.FreeGarbage(c.ctx, true))
-	c.setPackDelay(0)
-	c.waitUntil("a background move has copied the row", func() string {
-		if c.getStatus().Packing.DeadBytes > 0 {
-			return "dead bytes"
-		}
-		return ""
-	})
-	require.EqualValues(t, 2000, c.getStatus().Packing.UnpackedBytes)
-	require.NoError(t, c.admin.FreeGarbage(c.ctx, true))
-	require.Empty(t, c.findMarker())
-	require.NoError(t, c.s3.VerifyObjects(c.ctx, kept))
 }
 
 // startClusterWithFailedCollection returns once a collection has given up the rewrite of the row of the deleted marked

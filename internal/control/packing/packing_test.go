@@ -3,6 +3,7 @@ package packing
 import (
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -190,15 +191,24 @@ func TestDeletedBytesAreRewrittenWithinThirtyDays(t *testing.T) {
 func TestGarbageDelayCountsTowardsTheThirtyDays(t *testing.T) {
 	const day = 24 * time.Hour
 	delayed := settings
-	for _, delayed.GarbageDelay = range []time.Duration{0, 2 * day, metadata.MaxGarbageDelay} {
+	for _, delayed.GarbageDelay = range []time.Duration{0, 2 * day, 7 * day} {
 		require.NoError(t, delayed.Validate())
 		// The old copy is freed 28 days after the deletion if the row is rewritten now.
 		row := volumemeta.RewritableRow{Since: now.Add(2*delayed.GarbageDelay - 28*day)}
 		require.True(t, NewBackgroundPolicy(delayed, now).IsOverdue(row), "delay %s", delayed.GarbageDelay)
 		require.False(t, NewBackgroundPolicy(delayed, now.Add(-time.Second)).IsOverdue(row))
 	}
-	delayed.GarbageDelay++
-	require.ErrorContains(t, delayed.Validate(), "garbage delay")
+}
+
+// F1190.
+func TestLongGarbageDelayIsValidAndBatchesDeletionsForFourteenDays(t *testing.T) {
+	const day = 24 * time.Hour
+	delayed, row := settings, volumemeta.RewritableRow{Since: now.Add(-14 * day)}
+	for _, delayed.GarbageDelay = range []time.Duration{8 * day, 14 * day, 90 * day, math.MaxInt64} {
+		require.False(t, NewBackgroundPolicy(delayed, now.Add(-time.Second)).IsOverdue(row), "delay %s", delayed.GarbageDelay)
+		require.True(t, NewBackgroundPolicy(delayed, now).IsOverdue(row), "delay %s", delayed.GarbageDelay)
+		require.NoError(t, delayed.Validate())
+	}
 }
 
 func TestPackerPutsEachMemberInOneValidRow(t *testing.T) {

@@ -16,7 +16,9 @@ const (
 	// row.
 	urgencyFactor = 6
 	// maxDirtyAge leaves two days for the rewrite and the punch, so that deleted bytes are gone within 30 days.
-	maxDirtyAge = 2 * metadata.MaxGarbageDelay
+	maxDirtyAge = 28 * 24 * time.Hour
+	// minDirtyAge lets one rewrite cover many deletions under any garbage delay, for which each old copy is kept.
+	minDirtyAge = maxDirtyAge / 2
 	// A pass runs passesPerDelay times in each Settings.PackDelay, within these intervals.
 	passesPerDelay  = 10
 	minPassInterval = time.Second
@@ -45,7 +47,8 @@ func NewBackgroundPolicy(settings metadata.Settings, now time.Time) Policy {
 // NewOverduePolicy selects only the rows whose deleted bytes cannot wait any longer.
 func NewOverduePolicy(settings metadata.Settings, now time.Time) Policy {
 	// The garbage delay passes once before a row is dirty, and again before its old copy is freed.
-	return Policy{Settings: settings, dirtyAt: now.Add(-max(0, maxDirtyAge-2*settings.GarbageDelay))}
+	dirtyAge := maxDirtyAge - 2*min(settings.GarbageDelay, (maxDirtyAge-minDirtyAge)/2)
+	return Policy{Settings: settings, dirtyAt: now.Add(-dirtyAge)}
 }
 
 // NewRequestedPolicy selects everything that precedes requestedAt. Later writes and deletions cannot prolong its
