@@ -11,3 +11,21 @@
 - **Changes since the last passing run,** 6d15f5d, that touch this path: shared turns of the budget (cb89b953), tokens of storage nodes (cfdc9a1e), and the limiter's decay (d5af4f64). Reading the first and the last found no wait without an end.
 - **Next.** Keep the directory, and the goroutines of all nodes, when that wait fails.
 - **Not reproduced** in 49 further rounds with only empty-disk and mixed faults, on four clusters. No round waited for 45 s.
+
+## A shorter stall, with logs
+
+A model-run test with 18 storage nodes, kills and pauses, constant deletions and `--garbage-delay 2s` saw two splits of one tablet take 45 s and 39 s. Whether that is the same bug is unknown. There are no stacks, and neither a `Build` step nor a `Punch` that leaves the record unchanged is logged.
+
+| Second | Event |
+|---|---|
+| 0, 7 | The two splits begin. The leader changes at 3 |
+| 7 to 11 | Five other splits of the tablet commit. No other split commits in the cluster until 45 |
+| 10 to 23 | A rack with three storage nodes restarts. Another storage node is paused twice, for 4.6 s in all |
+| 8, 28, 38 | The volumes have logged punches |
+| 28 to 31 | Both are audited, 16 s after the restarted nodes have registered |
+| 31 to 45 | No storage node has a fault, and none logs a new slowdown. The leader logs no failed step of either volume in its whole term |
+| 45 | The leader and two storage nodes are killed. The new leader commits one split 0.4 s after its election, and the other after an audit, 1.1 s after it |
+
+- **Against the earlier candidates.** Both volumes ran other steps during the stall, so no worker waited for one batch throughout. Commits so soon after the election, with two storage nodes dead, suggest that both builds were complete or nearly so. That fits neither a stuck job nor one at the pacer's floor.
+- **A new candidate, by reading.** `Decide` ranks `Punch` above `Build` and `Commit`. A punch stops the jobs, and runs in another pool, so each change between the two needs a pass of the scheduler and a turn of the control budget, after which the step is decided again. If the volume has newly freed rows by then, the worker ends without a step. Under constant deletions and a slow budget that can repeat, and logs nothing. The silent retry of a conflict in `runWorker` is not ruled out.
+- **Next.** Split one volume whose objects are deleted several times a second, with the control budget at its minimum rate, and count its steps by action. The order was not changed without that evidence.
