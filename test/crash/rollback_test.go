@@ -151,10 +151,9 @@ func TestDestinationOfAMoveDefendsItsRowsAfterAPowerLoss(t *testing.T) {
 	c := startSoleVoterClusterWithOptions(t, options)
 	voter, object := c.metadataNodes[1], workload.Object{Key: markedKey}
 	c.waitForNewLineage("")
-	// The first staging volume has the nodes of the first packed volume.
-	c.putContent("unused", []byte{1})
-	c.deleteKey("unused")
-	require.NoError(t, c.admin.FreeGarbage(c.ctx, true))
+	// Staging volumes have their own ring sequence, which starts on the same nodes as that of general and packed
+	// volumes. This general volume takes the first index, so that the packed volume gets the other 15 nodes.
+	c.putObjects("large/", []int64{rowSize})
 	c.putContent(markedKey, bytes.Repeat(marker, 300))
 	staged, _ := c.locateFirstRow(object)
 	oldDisk := vfstest.CrashClone(voter.metadataDisk, vfs.CrashCloneCfg{})
