@@ -24,7 +24,8 @@ A tablet of the former release keeps its own sequence, which only makes placemen
 The run of 21.3 s had one such volume. Those of the next row that were examined had two or more, so the packed volume began the next pass.
 Wrong guess: that the prefetch had lost an index. The volume IDs showed the additional successors. Whether the prefetch makes them more frequent was not measured.
 
-A leader now remembers the index of each gateway volume until half of it is reserved, which is the threshold of compaction. If a collection or a wave outdates the volume earlier, the next volume takes that index.
+A leader now remembers the index of each gateway volume until half of it is reserved, which is the threshold of compaction. If a collection with compaction or a wave outdates the volume earlier, the next volume takes that index.
+A collection without compaction [must not do so](bugs/f1200-collections-pin-the-ring-position.md).
 A new leader knows none of them, and leaves the gaps. The run of 26.0 s had a worse placement, which was not traced.
 
 Both changes together, against 901df657, three alternating runs each:

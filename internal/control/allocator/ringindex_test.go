@@ -146,12 +146,27 @@ func TestVolumeThatACollectionLeavesSparsePassesOnItsRingPosition(t *testing.T) 
 	}
 	require.NotEqual(t, volumes[0].ListSlotNodes(), volumes[1].ListSlotNodes())
 	allocator.cluster.GetMap().CollectionEpoch++
+	allocator.cluster.GetMap().PackingEpoch++
 	packed, err := allocator.AllocateBlocks(t.Context(), newRequest(volumemeta.PackedVolume, 1))
 	require.NoError(t, err)
 	require.Equal(t, volumes[1].ListSlotNodes(), packed.Volume.ListSlotNodes())
 	general, err := allocator.ReserveBlocks(t.Context(), volumeapi.ReservationRequest{BlockCount: 1})
 	require.NoError(t, err)
 	require.NotEqual(t, volumes[1].ListSlotNodes(), general.Volume.ListSlotNodes())
+}
+
+// F1200.
+func TestCollectionsWithoutCompactionAdvanceTheRingPosition(t *testing.T) {
+	allocator := startAllocator(t, &ringRoot{})
+	var layouts [][]topology.NodeID
+	for range 4 {
+		waitForPrefetch(t, allocator)
+		reservation, err := allocator.ReserveBlocks(t.Context(), volumeapi.ReservationRequest{BlockCount: 1})
+		require.NoError(t, err)
+		require.NotContains(t, layouts, reservation.Volume.ListSlotNodes())
+		layouts = append(layouts, reservation.Volume.ListSlotNodes())
+		allocator.cluster.GetMap().CollectionEpoch++
+	}
 }
 
 func TestNarrowVolumeIsOpenedOnlyAfterASyncOfTheMap(t *testing.T) {
