@@ -100,7 +100,7 @@ func restoreWithoutLaterNodes(t *testing.T) (*testCluster, []workload.Object, []
 	c.stopNodes(later...)
 	c.fillWithZeros(stagedNames)
 
-	c.restoreMetadata(directory)
+	c.restoreWithMissingNodes(directory, len(later))
 	require.NoError(t, c.admin.WaitUntilHealthy(c.ctx))
 	return c, objects, later
 }
