@@ -102,6 +102,7 @@ A file describes the code of its time. The manual in [docs/](../docs) describes 
 - [The cohort run with the new wave engine](cohort-run.md)
 - [The script of the site run](site-run.md)
 - [Where the time of the site run goes](time-breakdown.md)
+- [Does a split raise read p99?](paired-read-latency.md)
 - [A wave of millions of stripes](wave-of-millions.md)
 - [The tails of waves and of `gc` at the site](wave-tail.md)
 - [Figures at scale of earlier versions](scale-figures.md)

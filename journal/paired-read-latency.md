@@ -60,7 +60,7 @@ The same cluster then had all of this at once, from the start of a split of 159 
 | `status`, backup, drain, rebalance | 0.5 s in the median and 1.6 at most, with 5 of 160 incomplete; 2 s; 2 s and 9 s to start |
 | The split | 639 s. It was at 89% after 390 s and at 98% after 576, and ended 45 s after the disks' limits were lifted |
 
-**The tail was the machine with 5 operations a second per node,** a twentieth of a hard disk. About 280 transfers were queued on it, so inspections, punches and reservations exceeded their timeouts, and up to 464 volumes counted as blocked.
+**The tail was the machine with 5 operations a second per node,** a twentieth of a hard disk ([F1096](bugs/f1096-steps-time-out-on-a-very-slow-disk.md)). About 280 transfers were queued on it, so inspections, punches and reservations exceeded their timeouts, and up to 464 volumes counted as blocked.
 `status` named its disks, and the work kept advancing. But `node drain --wait` gave up after 570 s on one such volume; the drain itself finished later.
 Whether the split would have ended at that speed is unknown. `gc` kept sending rows to that machine.
 

@@ -167,3 +167,76 @@ Nothing was refused or wrong in these phases, the histories were linearizable, a
 
 Question: do the new rack order of the ring, the volumes that open without the root and the cancelled moves of `gc` remove the tails of the second table and its slow PUTs, and does the [paired ratio](paired-read-latency.md) hold at full size and through a rack's loss?
 The rack order acts only from 1,320 nodes on, and the stall came from 132 tablets asking one root, so a smaller cluster cannot say.
+
+82636d54, on other machines of the same sizes. **They were faster than those of the second table:** bare TCP carried 240 MB/s on the median machine instead of 88, the hypervisor took 8% instead of 17%, and disks wrote 324 MB/s.
+So the latencies and the uncapped phases do not measure the changes. The capped durations and their limits mostly do. One gateway lost 58% of its time to the hypervisor throughout.
+The commit precedes the fixes of F763 to F765, F1120 and F1121, which change repair and the pacer. The rising load was not repeated.
+
+| Phase | Took, s (before) | Cap's limit: mean, busiest | Hardware: network, disk, storage CPU, metadata CPU | Took / limit | Storage machines done: 50, 90, 100% | Metadata servers done |
+|---|---|---|---|---|---|---|
+| Split of 176 GiB | 77 (89) | 63, 70 | 6, 1, 20, 9 | 1.2 | 74, 75, 76 | 75, 76, 76 |
+| Split, no cap | 15 (23) | | 7, 1, 5, 3 | 2.2 | 9, 10, 10 | 10, 11, 14 |
+| Merge | 35 (38) | | 0, 0, 2, 5 | 6.9 | 34, 35, 35 | 16, 21, 34 |
+| Merge, no cap | 10, 12 and 11 (11) | | 0, 0, 1, 2 | 4.4 | 9, 10, 10 | 3, 5, 9 |
+| Split through a rack loss | 106 (129) | 66, 73 | 7, 1, 28, 19 | 1.6 | 101, 102, 104 | 100, 104, 105 |
+| Its repair | 26 (42) | 13, 18 | 4, 0, 9, 7 | 2.1 | 21, 24, 26 | 21, 26, 26 |
+| `gc`, which moved 33 GiB | 74 (194) | 45, 57 | 5, 1, 13, 10 | 1.6 | 61, 63, 72 | 61, 66, 70 |
+
+| Phase | Storage: CPU, stolen, disk | Sending, of the cap | Waiting for: own cap, handshake, disk, peer, a job | Metadata: CPU, stolen, disk | Waiting for: budget, pacing, commit, builders, other calls, a job |
+|---|---|---|---|---|---|
+| Split | 34, 8, 5 | 84 | 98, 0, 0, 1, 0 | 41, 8, 5 | 0, 5, 0, 91, 0, 3 |
+| Split, no cap | 56, 9, 22 | 69 of the link | 0, 0, 47, 45, 9 | 48, 7, 8 | 4, 0, 3, 72, 6, 16 |
+| Merge | 17, 6, 4 | 0 | 28, 5, 1, 10, 56 | 46, 10, 8 | 1, **65**, 2, 12, 3, 18 |
+| Merge, no cap | 18, 7, 9 | 0 | 0, 0, 6, 1, 92 | 57, 11, 10 | 17, 0, 24, 1, 18, 40 |
+| Rack loss | 35, 7, 6 | 65 | 95, 1, 0, 3, 0 | 45, 8, 6 | 0, 8, 1, 85, 2, 4 |
+| Its repair | 41, 8, 7 | 52 | 93, 3, 0, 4, 0 | 51, 11, 8 | 1, 7, 2, 82, 6, 3 |
+| `gc` | 28, 5, 4 | 71 | 80, 5, 1, 11, 4 | 43, 7, 5 | 2, 0, 2, 84, 2, 10 |
+
+| Phase, p50 and p99 in ms | GET | GET p99 of each gateway | LIST | PUT | Slowest PUT | Bare TCP |
+|---|---|---|---|---|---|---|
+| No background work | 12, 31 | 256, 24, 25, 27, 28, 53, 35, 49 | 6, 20 | 25, 94 | | 5, 21 |
+| `gc` | 11, 112 | 404, 91, 113, 142, 111, 171, 88, 90 | 6, 94 | 28, 654 | 1,814 | 4, 21 |
+| No background work | 11, 34 | 146, 50, 27, 32, 26, 47, 28, 37 | 6, 16 | 22, 82 | | 4, 24 |
+| Split | 12, 44 | 292, 45, 36, 48, 34, 52, 38, 42 | 6, 20 | 28, 143 | 793 | 5, 27 |
+| Merge | 10, 38 | 132, 36, 34, 40, 36, 44, 32, 42 | 5, 25 | 27, 154 | 471 | 4, 23 |
+| Split, no cap | 15, 266 | 276, 285, 213, 270, 203, 261, 210, 273 | 6, 29 | 60, 640 | | 6, 219 |
+| Merge, no cap | 12, 78 | 151, 75, 64, 71, 81, 108, 59, 80 | 6, 59 | 36, 408 | | 4, 32 |
+| Rack loss | 11, 51 | 217, 50, 37, 55, 37, 55, 38, 52 | 6, 24 | 31, 195 | 862 | 4, 32 |
+
+The third uncapped merge, which followed a cancelled split, had a GET p99 of 256 ms.
+
+| Paired periods | Periods: split, pause | GET p99: split, pause | Median ratio to the nearest pause |
+|---|---|---|---|
+| No fault | 3, 3 | 43, 34 | 1.24; bursts of bare TCP 1.14 |
+| Through the loss of a second rack, and its repair | 4, 4 | 78, 55 | **1.54** |
+
+Nothing was refused or wrong, the histories were linearizable, and 191,599 objects were read back without both racks. The capped splits sent 1.008 and 1.002 times the minimum.
+
+### What stands in the way now
+
+| Gap | Why the last are last, or what limits | Measurement | Untried |
+|---|---|---|---|
+| Repair takes 2.1 times its limit | More work on some hosts, and a start and end of 8 s | The busiest host needs 18 s at its cap, 1.4 times the mean instead of 2.4. Hosts wait for their own cap in 93% of the samples, at 52% of it on average | A run with F1120's builders; a longer repair, in which the fixed part vanishes |
+| Read p99 is 1.5 times that of the pauses after a rack's loss | Not traced. LIST is unaffected, so it is on the data path | After the repair had ended, one split period had 39 to 73 ms on the seven good gateways, and the next pause 28 to 42. The last period also had 14% of steal time on the metadata servers | More periods; a profile of the storage nodes in them |
+| The first 4 s of `gc` set its p99 | Waiting for the metadata servers, which seal and audit all open volumes at once | GET and LIST p99 are 390 and 367 ms in those seconds, and GET's 27 to 42 ms in every later 4 s | Pacing the seals gained nothing locally ([the stall](start-stall.md)) |
+| A split reaches 82% of its cap, and 87% while steady | The strict cap at both ends | Hosts wait for their own cap in 98% of the samples, and all finish within 2 s | Credits that name the time of their use |
+| A merge takes 7 times its limit | Its pacing, which is intended | The last servers have 2.8 times the steps, and wait for the pacer in 95% of the tail | |
+| One PUT of `bench check` took 2.9 s | Not traced. It began with the first paired split, when two tablets had an election | No other request took over 1.9 s | |
+| 14 elections without a fault or a handover | Not traced. All fell into the first paired run | None in the phases before the first rack's loss | |
+| 3 of 346 calls of `status` are incomplete | Two fell into the phase with the rack's loss | The slowest took 1.8 s | |
+
+## The main job against earlier versions
+
+Alternating runs on 32 idle virtual cores, with 6f1dac10 as the new version. `bench/compare.sh --measure conversion` is uncapped, with 4 GiB and a cold cache. The host delayed two of the baseline's runs by over 100 CPU seconds.
+
+| | 86112b7 | New | 275d141b | New |
+|---|---|---|---|---|
+| Merge, GiB/s | 11.0, 8.6, 6.1, 8.5 | 4.5, 10.8, 9.7, 9.5 | 10.2, 9.3, 10.5 | 11.5, 8.2, 10.9 |
+| Split, GiB/s | 2.85, 1.63, 1.87, 2.47 | 2.60, 2.92, 2.95, 3.08 | 3.25, 3.20, 3.34 | 3.24, 3.12, 3.19 |
+| Its CPU s/GiB | 3.7, 5.9, 5.4, 4.0 | 3.8, 3.4, 3.3, 3.2 | 3.4, 3.1, 3.0 | 3.2, 3.2, 3.0 |
+| Capped split of 4.7 GiB, s; the caps allow 15.1 | | | 25.9, 25.7, 25.8 | 23.0, 22.2, 22.6 |
+| CPU ms per PUT of 4 KiB | | | 4.5, 4.7, 4.1 | 4.2, 4.4, 3.9 |
+| Per DELETE | | | 1.6, 1.3, 1.4 | 1.7, 1.5, 1.3 |
+| Per GET | | | 1.26, 1.21, 1.26 | **1.82, 1.85, 1.81** |
+
+The uncapped conversions are unchanged since 275d141b, and against the baseline only the split's median lies above its range. For the GET, see [the regressions of requests](request-regressions.md).
