@@ -94,3 +94,36 @@ The target of 0.5 is met only by puts of 4 KiB and deletes of up to 1 MiB. Colle
 
 Here puts and deletes are worse in each pair, by 0.4 to 4 ms, and in the first series they were better in five of six. The host was busier during the new version's runs, most of all in the first.
 A regression of a few milliseconds is thus not ruled out. The performance page's waves are of a0a5a5f1, half of its runs of `cap` of e5cb8f2b, and its hard disks of ebb20e5.
+
+## Six more packets per small get are a burst of quorum reads, in both versions
+
+With `--load-mib 200 --sizes-kib 4`, a get cost 1.21 to 1.26 ms and 10 packets at 275d141b, and 1.81 to 1.85 ms and 15 to 16 packets at 6f1dac10, in three of three alternating pairs.
+That row is 1,188 gets in 0.2 s. The difference did not repeat, so no commit was blamed and no code was changed.
+
+The versions alternated in each series. The first three ran on an otherwise idle 32-vCPU machine, whose host was busy during the first. The last ran on 12 cores of a loaded machine, with a log of calls.
+
+| Series | Per get | 275d141b | 6f1dac10 |
+|---|---|---|---|
+| The same command, 8 runs | Packets | 17, 16, 17, 11, 17, 11, 15, 18 | 13, 13, 16, 13, 15, 16, 17, 13 |
+| | CPU ms | 1.56 to 2.77, median 2.44 | 1.94 to 2.72, median 2.16 |
+| That row 12 times on each of 3 clusters | Packets | 10 to 16; 7 rows have 13 or more | 10 to 15; 6 rows have 13 or more |
+| | CPU ms | 1.12 to 1.80 | 1.09 to 1.60 |
+| Then 50,000 gets on each cluster | Packets | 10, 10, 10 | 10, 10, 10 |
+| | CPU ms | 1.23, 1.20, 1.14 | 1.17, 1.15, 1.15 |
+| 30,000 gets, 3 runs | Quorum reads | 0.14, 0.13, 0.18 | 0.10, 0.06, 0.09 |
+
+The log shows which calls add the packets. These are a row with the fewest packets and the row with the most, of 12 rows of 1,188 gets on one cluster:
+
+| Calls | 275d141b, 10 packets | 275d141b, 17 | 6f1dac10, 10 | 6f1dac10, 19 |
+|---|---|---|---|---|
+| `GetObject` at the leader | 1,171 | 749 | 1,176 | 827 |
+| `GetObject` as a quorum read | 18 | 524 | 14 | 567 |
+| Its requests for positions | 144 | 4,115 | 112 | 4,482 |
+| `storage.Read` | 1,189 | 1,221 | 1,189 | 1,205 |
+
+A third of the lookups of an expensive row never go to the leader. A gateway [bypasses](leaderless-lookups.md) a server once hedges have answered a quarter of its lookups, averaged over 16.
+Five wins in a row suffice, so one delay of the leader's server beyond 5 ms can do it under 32 concurrent gets. During the bypass only one lookup in 16 samples the leader, and each quorum read costs 8 more calls.
+These rules are the same in both versions. What delayed the leader was not traced.
+
+Packing and collection add no calls worth counting: every other method has fewer than 25 calls in a row. A periodic task at a node's age of 5 s was a wrong guess, since the expensive rows fall at any age.
+Packets thus do depend on the machine's load, and a comparison of small gets needs a row of several seconds.
