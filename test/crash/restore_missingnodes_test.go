@@ -261,5 +261,8 @@ func TestReleaseOutlastsAnOutageOfTheRoot(t *testing.T) {
 	}
 	c.startNodes(c.metadataNodes...)
 	require.NoError(t, <-releaseResult)
-	require.False(t, c.syncMap().Restore.HasQuarantine)
+	// The router of c.client still has the outage, and fails a call whose first probes are slow.
+	clusterMap, err := c.admin.Cluster.SyncMap(c.ctx)
+	require.NoError(t, err)
+	require.False(t, clusterMap.Restore.HasQuarantine)
 }
