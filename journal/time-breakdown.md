@@ -237,6 +237,6 @@ Alternating runs on 32 idle virtual cores, with 6f1dac10 as the new version. `be
 | Capped split of 4.7 GiB, s; the caps allow 15.1 | | | 25.9, 25.7, 25.8 | 23.0, 22.2, 22.6 |
 | CPU ms per PUT of 4 KiB | | | 4.5, 4.7, 4.1 | 4.2, 4.4, 3.9 |
 | Per DELETE | | | 1.6, 1.3, 1.4 | 1.7, 1.5, 1.3 |
-| Per GET | | | 1.26, 1.21, 1.26 | **1.82, 1.85, 1.81** |
+| Per GET | | | 1.26, 1.21, 1.26 | 1.82, 1.85, 1.81 |
 
-The uncapped conversions are unchanged since 275d141b, and against the baseline only the split's median lies above its range. For the GET, see [the regressions of requests](request-regressions.md).
+The uncapped conversions are unchanged since 275d141b, and against the baseline only the split's median lies above its range. The GETs lasted only 0.2 s, and [their difference did not repeat](request-regressions.md) with 50,000 of them.

@@ -320,7 +320,9 @@ func TestSaturatedLinkLimitsConcurrentReads(t *testing.T) {
 	)
 	require.Eventually(t, func() bool {
 		for range sampleCount {
-			if volume.Gateway.Client.CountRunningCalls(qos.ClassClient) > readerCount*storagetest.DataSlots/3 ||
+			// The calls include the probes of late nodes, which overlap on a saturated link.
+			if volume.Client.CountRunningReads() > readerCount/3 ||
+				volume.Gateway.Client.CountRunningCalls(qos.ClassClient) > readerCount*storagetest.DataSlots/2 ||
 				clock.Sleep(t.Context(), 30*time.Millisecond) != nil {
 				return false
 			}

@@ -25,3 +25,14 @@ func (client *Client) ExhaustReadMemory(ctx context.Context) {
 		_, err = client.memberMemory.AcquireBytes(ctx, extentBytes)
 	}
 }
+
+// CountRunningReads returns the attempts of client reads that the congestion windows have admitted.
+func (client *Client) CountRunningReads() (readCount int) {
+	for index := range client.congestion {
+		window := &client.congestion[index]
+		window.mutex.Lock()
+		readCount += window.runningCount
+		window.mutex.Unlock()
+	}
+	return readCount
+}

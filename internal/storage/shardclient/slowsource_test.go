@@ -100,10 +100,23 @@ func TestRepairDecodesAroundASourceWithAQueue(t *testing.T) {
 	volume.AppendFullRow(1)
 	service, isOccupied := volume.Nodes[1].Service, make(chan struct{})
 	service.SetCaps(0.1, 0.3, 1e9)
+	// The wait must exceed 4 times the median input, which grows with the load of this machine.
+	startedAt := time.Now()
+	var latestReadDelay atomic.Int64
+	for _, node := range volume.Nodes[2:storagetest.SlotCount] {
+		node.Disk.SetInjector(func(operation memfs.Operation, _ string) error {
+			if operation == memfs.OperationRead {
+				latestReadDelay.Store(int64(time.Since(startedAt)))
+			}
+			return nil
+		})
+	}
 	go func() {
 		_ = service.GetScheduler().RunOperation(t.Context(), func() error {
 			close(isOccupied)
-			time.Sleep(5 * time.Second)
+			for t.Context().Err() == nil && time.Since(startedAt) < 5*time.Second+8*time.Duration(latestReadDelay.Load()) {
+				time.Sleep(100 * time.Millisecond)
+			}
 			return nil
 		})
 	}()
