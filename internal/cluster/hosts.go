@@ -14,10 +14,11 @@ import (
 	"restripe/internal/placement"
 )
 
-// GetPlacementNode describes the node to package placement. The names of a host that is being renamed count as one.
+// GetPlacementNode describes the node to package placement. The names of a host or rack that is being renamed count
+// as one.
 func (node Node) GetPlacementNode() placement.Node {
 	placed := node.NodeInfo.GetPlacementNode()
-	placed.Host = cmp.Or(node.unifiedHost, placed.Host)
+	placed.Host, placed.Rack = cmp.Or(node.unifiedHost, placed.Host), node.GetRack()
 	return placed
 }
 
@@ -191,7 +192,7 @@ func unifyHostNames(nodes map[topology.NodeID]Node, level release.Level, machine
 	return unified
 }
 
-// hostUnion maps each name of a host that has several to a lesser one, and the least to itself.
+// hostUnion maps each name of a host or rack that has several to a lesser one, and the least to itself.
 type hostUnion map[string]string
 
 func (union hostUnion) findLeastName(name string) string {
@@ -256,7 +257,9 @@ func (current *Map) GroupHostsInSeveralRacks() map[string][]Node {
 	}
 	isSingleHost := len(hostNodes) == 1
 	maps.DeleteFunc(hostNodes, func(_ string, nodes []Node) bool {
-		return isSingleHost || !slices.ContainsFunc(nodes, func(node Node) bool { return node.Rack != nodes[0].Rack })
+		return isSingleHost || !slices.ContainsFunc(nodes, func(node Node) bool {
+			return node.GetRack() != nodes[0].GetRack()
+		})
 	})
 	return hostNodes
 }

@@ -10,7 +10,7 @@ import (
 
 // RackConflicts finds the storage nodes whose recorded rack may let a stripe have more chunks in one real rack or host
 // than it has parities. Either of two contradicting names may be the mistake, so from release.Level5 on such a node
-// counts as down, which is safe in both cases.
+// counts as down, which is safe in both cases. Recorded racks are compared by Node.GetRack.
 type RackConflicts struct {
 	// byConfiguredRack lists the recorded racks of the nodes that have a rack in their files. Its keys are lower case.
 	byConfiguredRack recordedRacks
@@ -18,6 +18,9 @@ type RackConflicts struct {
 	byHost recordedRacks
 	// hostKeys maps each name of a host to its key in byHost.
 	hostKeys map[string]string
+	// renamings and unifiedRacks are the results of Map.findRackRenamings and Map.unifyRacks.
+	renamings    map[rackPair]bool
+	unifiedRacks map[string]string
 }
 
 type recordedRacks map[string][]string
@@ -47,11 +50,12 @@ func (current *Map) GetRackConflicts() RackConflicts {
 
 func (current *Map) indexRackConflicts() RackConflicts {
 	conflicts := RackConflicts{byConfiguredRack: recordedRacks{}, byHost: recordedRacks{}, hostKeys: map[string]string{}}
+	conflicts.renamings, conflicts.unifiedRacks = current.findRackRenamings(), current.unifyRacks()
 	isStorage := func(node Node) bool { return node.State != NodeReplaced && node.HasRole(config.RoleStorage) }
 	hostSizes, unifiedSizes, storageCount := map[string]int{}, map[string]int{}, 0
 	for _, node := range current.Nodes {
 		if isStorage(node) {
-			conflicts.byConfiguredRack.addRack(strings.ToLower(node.getConfiguredRack()), node.Rack)
+			conflicts.byConfiguredRack.addRack(strings.ToLower(node.getConfiguredRack()), node.GetRack())
 			hostSizes[node.GetHost()]++
 			unifiedSizes[node.unifiedHost]++
 			storageCount++
@@ -72,17 +76,23 @@ func (current *Map) indexRackConflicts() RackConflicts {
 			conflicts.hostKeys[node.GetHost()] = key
 		}
 		if node.IsRunning() && !conflicts.joinsOtherRack(node) {
-			conflicts.byHost.addRack(key, node.Rack)
+			conflicts.byHost.addRack(key, node.GetRack())
 		}
 	}
 	return conflicts
+}
+
+// getRack is Node.GetRack for a node that may be newer than the map.
+func (conflicts RackConflicts) getRack(node Node) string {
+	return cmp.Or(conflicts.unifiedRacks[node.Rack], node.Rack)
 }
 
 // joinsOtherRack reports whether the node's file puts it beside a node of another recorded rack. A rack that is only
 // renamed or divided keeps the protection of the recorded ones.
 func (conflicts RackConflicts) joinsOtherRack(node Node) bool {
 	rack := node.getConfiguredRack()
-	return !IsSameRack(rack, node.Rack) && conflicts.byConfiguredRack.hasOtherRack(strings.ToLower(rack), node.Rack)
+	return !IsSameRack(rack, node.Rack) && !conflicts.renamings[node.getRackPair()] &&
+		conflicts.byConfiguredRack.hasOtherRack(strings.ToLower(rack), conflicts.getRack(node))
 }
 
 // HasNode reports whether node, which may be newer than the map, has a conflict.
@@ -93,24 +103,15 @@ func (conflicts RackConflicts) HasNode(node Node) bool {
 // HasOtherRackOnHost reports whether node is a storage node whose host runs one of another recorded rack.
 func (conflicts RackConflicts) HasOtherRackOnHost(node Node) bool {
 	key := cmp.Or(conflicts.hostKeys[node.GetHost()], node.GetHost())
-	return node.HasRole(config.RoleStorage) && conflicts.byHost.hasOtherRack(key, node.Rack)
-}
-
-// FindRecordedRack returns the rack that is recorded for all storage nodes whose files have configuredRack. That is
-// another one while a renaming or division is unconfirmed. It returns configuredRack if there is none, or several.
-func (conflicts RackConflicts) FindRecordedRack(configuredRack string) string {
-	if racks := conflicts.byConfiguredRack[strings.ToLower(configuredRack)]; len(racks) == 1 {
-		return racks[0]
-	}
-	return configuredRack
+	return node.HasRole(config.RoleStorage) && conflicts.byHost.hasOtherRack(key, conflicts.getRack(node))
 }
 
 // ListRenamedRackNodes returns the nodes that share the unconfirmed renaming or division of a storage node's rack,
-// including node. A confirmation of only some would record one rack as two, which is a conflict for the others.
+// including node. A confirmation of only some would record one rack as two, which can be a conflict for the others.
 func (current *Map) ListRenamedRackNodes(node Node) []Node {
 	rack := node.getConfiguredRack()
 	if !node.HasRole(config.RoleStorage) || IsSameRack(rack, node.Rack) ||
-		!IsSameRack(current.GetRackConflicts().FindRecordedRack(rack), node.Rack) {
+		current.GetRackConflicts().joinsOtherRack(node) {
 		return nil
 	}
 	return current.ListNodes(func(other Node) bool {

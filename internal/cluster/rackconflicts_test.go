@@ -1,11 +1,14 @@
 package cluster
 
 import (
+	"cmp"
+	"math/rand/v2"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/base/release"
 	"restripe/internal/base/topology"
 	"restripe/internal/config"
 )
@@ -17,7 +20,12 @@ func TestRackConflicts(t *testing.T) {
 		"move into another rack":         {"1aa 2ab 3bb", ".x."},
 		"move into a stopped rack":       {"1aa 2aB 3bb!", ".x."},
 		"move into a new rack":           {"1aa 2az 3bb", "..."},
-		"moves from two racks into one":  {"1aa 2az 3bz", ".xx"},
+		"moves from two racks into one":  {"1aa 2az 3bz 4bb", ".xx."},
+		"move into a renamed rack":       {"1aa 2az 3bz", ".x."},
+		"new host in a renamed rack":     {"1ay 2ay 3yy 4bb", "...."},
+		"new host in a divided rack":     {"1aa 2aa 3ay 4ay 5yy", "....."},
+		"new disk in a renamed rack":     {"1ay 1yy 2ay 3bb 4bb", "....."},
+		"partly confirmed rack":          {"1yy 2yy 3ay", "..."},
 		"renamed racks":                  {"1ay 2ay 3bz", "..."},
 		"exchanged names":                {"1ab 2ab 3ba", "..."},
 		"host in two racks":              {"1aa 1bb 2aa 3bb", "xx.."},
@@ -38,9 +46,49 @@ func TestRackConflicts(t *testing.T) {
 			}
 			nodes = append(nodes, node)
 		}
-		conflicts := new(Map).ApplyDelta(Delta{Nodes: nodes}).GetRackConflicts()
+		conflicts := new(Map).ApplyDelta(Delta{Config: &Config{FormatVersion: release.Level5}, Nodes: nodes}).GetRackConflicts()
 		for index, node := range nodes {
 			require.Equal(t, test.expected[index] == 'x', conflicts.HasNode(node), "%s: node %d", name, index)
 		}
 	}
+}
+
+// F1185, F1187. Random histories of registrations, changed files and confirmations.
+func TestRacksAreSafeAndIndependentOfTheOrderOfChanges(t *testing.T) {
+	random, levels := rand.New(rand.NewPCG(1, 2)), &Config{FormatVersion: release.Level5}
+	selectRack := func() string { return string("abyz"[random.IntN(4)]) }
+	joinedCount, conflictCount := 0, 0
+	for range 200 {
+		current := new(Map).ApplyDelta(Delta{Config: levels})
+		for range 30 {
+			id := topology.NodeID(1 + random.IntN(10))
+			node := current.Nodes[id]
+			node.State = NodeUp
+			node.SetInfo(NodeInfo{ID: id, Host: id.String(), Rack: selectRack(), Roles: []config.Role{config.RoleStorage}})
+			if random.IntN(4) == 0 {
+				node.Rack, node.UnconfirmedLabels = node.getConfiguredRack(), nil
+			}
+			current = current.ApplyDelta(Delta{Nodes: []Node{node}})
+			nodes := current.ListNodes(Node.IsUpStorage)
+			require.Equal(t, new(Map).ApplyDelta(Delta{Config: levels, Nodes: nodes}).Nodes, current.Nodes)
+
+			// The nodes without a conflict count in one rack if they share either name.
+			countedRacks := map[rackPair]string{}
+			for _, node := range nodes {
+				if current.GetRackConflicts().HasNode(node) {
+					conflictCount++
+					continue
+				}
+				if node.GetRack() != node.Rack {
+					joinedCount++
+				}
+				for _, name := range []rackPair{{recorded: node.Rack}, {configured: node.getConfiguredRack()}} {
+					countedRacks[name] = cmp.Or(countedRacks[name], node.GetRack())
+					require.Equal(t, countedRacks[name], node.GetRack(), "%v", name)
+				}
+			}
+		}
+	}
+	require.Positive(t, joinedCount)
+	require.Positive(t, conflictCount)
 }

@@ -8,3 +8,4 @@
 - **Rejected.** Refusing the confirmation of one node breaks the command that `status` advises.
 - **Cost.** A later confirmation of another node of that rack fails, because it has nothing to confirm. A node that first starts with the new name after the confirmation still has a conflict until its own.
 - **Tests.** `TestConfirmationIncludesTheWholeRenamedRack`, `TestNewHostJoinsARenamedRackUnderItsRecordedName`. Script: `confirming_renamed_racks_by_node_refuses_writes.py`.
+- **Later.** The fix of [F1185](f1185-renamed-racks-and-reboots.md) has replaced the inheritance and its test.

@@ -125,3 +125,31 @@ func TestHostInTwoRacksTakesNoWrites(t *testing.T) {
 	c.startNodes(second)
 	c.waitUntilHealthy()
 }
+
+// The files of a whole rack name another one, which leaves 4 racks for a policy that needs 5.
+func TestRackWithTheNameOfAnotherConvertsNoData(t *testing.T) {
+	c := startCluster(t, newClusterOptions(erasure.Nested, wideProfile))
+	objects := c.putObjects("earlier/", []int64{rowSize})
+	recordedRack := c.storageNodes[1].settings.Rack
+	renamed := c.listRackNodes(recordedRack)
+	restartInRack := func(rack string) {
+		c.stopNodes(renamed...)
+		for _, node := range renamed {
+			node.settings.Rack = rack
+		}
+		c.startNodes(renamed...)
+		c.syncServerMaps()
+	}
+	restartInRack(c.storageNodes[0].settings.Rack)
+	later := c.putObjects("later/", []int64{rowSize})
+	require.False(t, c.getStatus().IsHealthy)
+	require.Empty(t, c.syncMap().ListFittedProfiles())
+
+	rackNodes := c.listRackNodes(c.storageNodes[0].settings.Rack)
+	c.stopNodes(rackNodes...)
+	require.NoError(t, c.s3.VerifyObjects(c.ctx, later))
+	c.startNodes(rackNodes...)
+	restartInRack(recordedRack)
+	c.waitUntilHealthy()
+	require.NoError(t, c.s3.VerifyObjects(c.ctx, append(objects, later...)))
+}

@@ -20,7 +20,7 @@ func TestConfirmationIncludesTheWholeRenamedRack(t *testing.T) {
 	}{
 		"renamed racks":           {[]string{"ay", "ay", "bz"}, []topology.NodeID{1, 2}, nil},
 		"divided rack":            {[]string{"ay", "ay", "az", "aa"}, []topology.NodeID{1, 2}, nil},
-		"moves into another rack": {[]string{"ab", "ab", "bb"}, []topology.NodeID{1}, nil},
+		"moves into another rack": {[]string{"ab", "ab", "aa", "aa", "bb", "bb"}, []topology.NodeID{1}, nil},
 		"selected cohort":         {[]string{"ay!", "ay"}, []topology.NodeID{1, 2}, nil},
 		"unselected cohort":       {[]string{"ay", "ay!"}, nil, errkind.Conflict},
 	} {

@@ -92,7 +92,7 @@ func canMove(current *cluster.Map, entry cluster.Tablet, source, target cluster.
 	}
 	rackCounts := map[string]int{}
 	for _, member := range entry.Members {
-		rackCounts[current.Nodes[member.ID].Rack]++
+		rackCounts[current.Nodes[member.ID].GetRack()]++
 	}
-	return source.Rack == target.Rack || rackCounts[target.Rack] < rackCounts[source.Rack]
+	return source.GetRack() == target.GetRack() || rackCounts[target.GetRack()] < rackCounts[source.GetRack()]
 }

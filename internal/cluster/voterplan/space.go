@@ -23,12 +23,12 @@ func newCapacityFilter(current *cluster.Map, voterCount int) func(cluster.Node) 
 	})
 	serverCounts := map[string]int{}
 	for _, node := range servers {
-		serverCounts[node.Rack]++
+		serverCounts[node.GetRack()]++
 	}
 	totalBytes := estimateTabletBytes(current)
 	return func(node cluster.Node) bool {
 		// Voters are spread over the racks first, so a server in a small rack gets more replicas.
-		share := min(1, float64(voterCount)/float64(min(len(servers), len(serverCounts)*serverCounts[node.Rack])))
+		share := min(1, float64(voterCount)/float64(min(len(servers), len(serverCounts)*serverCounts[node.GetRack()])))
 		return float64(node.MetadataCapacityBytes) >= tablet.AmpleSpaceFactor*share*totalBytes
 	}
 }

@@ -35,7 +35,7 @@ func selectRootWitnesses(current *cluster.Map) (witnesses []topology.Peer) {
 	rackCounts, indexesInRack := map[string]int{}, map[topology.NodeID]int{}
 	for _, isMember := range []bool{false, true} {
 		for _, id := range ids {
-			if rack := current.Nodes[id].Rack; rackCounts[rack] < maxRootWitnessCount && root.HasMember(id) == isMember {
+			if rack := current.Nodes[id].GetRack(); rackCounts[rack] < maxRootWitnessCount && root.HasMember(id) == isMember {
 				witnesses, indexesInRack[id] = append(witnesses, current.Nodes[id].GetPeer()), rackCounts[rack]
 				rackCounts[rack]++
 			}

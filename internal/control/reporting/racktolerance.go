@@ -32,7 +32,7 @@ func GetRackTolerance(clusterMap *cluster.Map, state *volumemeta.VolumeState) Ra
 			if isInStripe && isLost[slot] {
 				spareCount--
 			} else if isInStripe {
-				chunkCounts[clusterMap.Nodes[id].Rack]++
+				chunkCounts[clusterMap.Nodes[id].GetRack()]++
 			}
 		}
 		tolerance.parityCount = min(tolerance.parityCount, spareCount)

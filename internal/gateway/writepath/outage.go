@@ -33,7 +33,7 @@ func (writer *rowWriter) checkOutage(slowNodes []topology.NodeID) error {
 
 func exceedsTolerance(clusterMap *cluster.Map, nodes []topology.NodeID) bool {
 	isInOtherRack := func(node topology.NodeID) bool {
-		return clusterMap.Nodes[node].Rack != clusterMap.Nodes[nodes[0]].Rack
+		return clusterMap.Nodes[node].GetRack() != clusterMap.Nodes[nodes[0]].GetRack()
 	}
 	return len(nodes) > clusterMap.Settings.Code.ParitySlots && slices.ContainsFunc(nodes, isInOtherRack)
 }
@@ -63,9 +63,9 @@ func (store *RowStore) selectUpStorage(peers []topology.Peer) []topology.Peer {
 
 // listRackPeers returns the storage nodes that are up in the rack of the node id.
 func listRackPeers(clusterMap *cluster.Map, id topology.NodeID) (peers []topology.Peer) {
-	rack := clusterMap.Nodes[id].Rack
+	rack := clusterMap.Nodes[id].GetRack()
 	for _, node := range clusterMap.Nodes {
-		if node.Rack == rack && node.IsUpStorage() {
+		if node.GetRack() == rack && node.IsUpStorage() {
 			peers = append(peers, node.GetPeer())
 		}
 	}

@@ -37,11 +37,11 @@ func planExclusion(
 		getExclusionLimit(clusterMap, reachable, emptyNodes...))
 	for rack, failedCount := range countFailedNodesByRack(clusterMap, reachable, emptyNodes) {
 		rackSize := len(clusterMap.ListNodes(func(node cluster.Node) bool {
-			return node.Rack == rack && mayHoldShards(node)
+			return node.GetRack() == rack && mayHoldShards(node)
 		}))
 		if failedCount >= clusterMap.GetMinParityCount() && 2*failedCount > rackSize {
 			excluded = slices.DeleteFunc(excluded, func(id topology.NodeID) bool {
-				return clusterMap.Nodes[id].Rack != rack
+				return clusterMap.Nodes[id].GetRack() != rack
 			})
 		}
 	}
@@ -94,7 +94,7 @@ func countFailedNodesByRack(
 	}
 	for id, node := range clusterMap.Nodes {
 		if mayHoldShards(node) && !isReachable[id] {
-			failedCounts[node.Rack]++
+			failedCounts[node.GetRack()]++
 		}
 	}
 	return failedCounts
@@ -106,8 +106,8 @@ func getExclusionLimit(clusterMap *cluster.Map, reachable []cluster.Node, ignore
 	var storageNodes []topology.NodeID
 	rackSizes, maxRackSize := map[string]int{}, 0
 	for _, node := range reachable {
-		rackSizes[node.Rack]++
-		maxRackSize = max(maxRackSize, rackSizes[node.Rack])
+		rackSizes[node.GetRack()]++
+		maxRackSize = max(maxRackSize, rackSizes[node.GetRack()])
 		if node.HasRole(config.RoleStorage) && node.Intent == (cluster.NodeIntent{}) {
 			storageNodes = append(storageNodes, node.ID)
 		}
@@ -137,9 +137,9 @@ func selectExcludedNodes(
 	ends := slices.Compact(slices.Sorted(slices.Values(slices.Concat(callerIDs, calleeIDs))))
 	covers := [][]topology.NodeID{callerIDs, calleeIDs}
 	for _, rack := range slices.Sorted(slices.Values([]string{
-		nodes[links[0].caller].Rack, nodes[links[0].callee].Rack,
+		nodes[links[0].caller].GetRack(), nodes[links[0].callee].GetRack(),
 	})) {
-		isOutside := func(id topology.NodeID) bool { return nodes[id].Rack != rack }
+		isOutside := func(id topology.NodeID) bool { return nodes[id].GetRack() != rack }
 		if !slices.ContainsFunc(links, func(broken link) bool {
 			return isOutside(broken.caller) && isOutside(broken.callee)
 		}) {

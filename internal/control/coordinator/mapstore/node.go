@@ -36,7 +36,7 @@ func (editor Editor) UpdateNode(node, next cluster.Node) {
 	} else if next.FreeBytes == node.FreeBytes && next.RepairFreeBytes == node.RepairFreeBytes &&
 		!hasMetadataSpaceChanged(node.NodeInfo, next.NodeInfo) &&
 		next.OutageDuration == node.OutageDuration && next.CertificateSerial == node.CertificateSerial &&
-		next.Mounts.Directory == node.Mounts.Directory {
+		next.Mounts.Directory == node.Mounts.Directory && next.Machine == node.Machine {
 		return
 	}
 	editor.revokeFormerRoles(node, next)
@@ -98,7 +98,7 @@ func ApplyInfo(node cluster.Node, info cluster.NodeInfo) cluster.Node {
 	case node.State != cluster.NodeUp:
 		node.ReturnCount++
 	case !hasAnySpaceChanged(node.NodeInfo, info) && node.CertificateSerial == info.CertificateSerial &&
-		node.Mounts.Directory == info.Mounts.Directory:
+		node.Mounts.Directory == info.Mounts.Directory && node.Machine == info.Machine:
 		return node
 	}
 	node.State, node.DownReason, node.OutageDuration, node.HasWorkingDisk = cluster.NodeUp, 0, 0, false

@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"restripe/internal/base/errkind"
-	"restripe/internal/base/release"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
@@ -106,8 +105,6 @@ func ClaimName(editor mapstore.Editor, holders map[string]cluster.Node, info clu
 		delete(holders, node.Name)
 	}
 	switch {
-	case !isHeld && !isKnown:
-		node = newFirstRecord(editor, info)
 	case !isHeld || holder.ID == info.ID:
 	case hasName:
 		holder.Name = node.Name
@@ -130,17 +127,6 @@ func ClaimName(editor mapstore.Editor, holders map[string]cluster.Node, info clu
 	holders[info.Name] = next
 	editor.UpdateNode(node, next)
 	return nil
-}
-
-// newFirstRecord returns the record that precedes a node with a new name. A node that joins a renamed rack before the
-// confirmation inherits the recorded rack, because one rack would otherwise be recorded as two.
-func newFirstRecord(editor mapstore.Editor, info cluster.NodeInfo) (node cluster.Node) {
-	if editor.FormatVersion >= release.Level5 && info.HasRole(config.RoleStorage) {
-		if rack := editor.GetRackConflicts().FindRecordedRack(info.Rack); !cluster.IsSameRack(rack, info.Rack) {
-			node.Rack, node.Cohort = rack, info.Cohort
-		}
-	}
-	return node
 }
 
 // newReplacedNode returns the record of a node whose name a new disk has taken.

@@ -6,9 +6,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/base/clock"
 	"restripe/internal/base/release"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
+	"restripe/internal/config"
 	"restripe/internal/control/coordinator/liveness"
 	"restripe/internal/control/coordinator/mapstore"
 	"restripe/internal/placement"
@@ -53,17 +55,62 @@ func TestMachineWithTwoAddressesHasOneRack(t *testing.T) {
 	require.ElementsMatch(t, []topology.NodeID{1, 2, 3, 4}, listConflictIDs(current))
 }
 
-// F1184.
-func TestNewHostJoinsARenamedRackUnderItsRecordedName(t *testing.T) {
-	f := newMachineFixture(t, release.Level5, wideHostProfile, 5, 4)
+// F1184, F1185, F1187.
+func TestNewHostCountsInARenamedRack(t *testing.T) {
 	labels := cluster.NodeLabels{Rack: "hall1-r0", Cohort: "c0"}
-	f.editNodes(func(node *cluster.Node) { node.UnconfirmedLabels = &labels }, 1, 2, 3, 4)
-	current := f.addDisk(func(info *cluster.NodeInfo) {
-		info.Address, info.Machine, info.Rack = getHostAddress(10, 91), 77, labels.Rack
-	})
-	require.Empty(t, listConflictIDs(current))
-	require.Equal(t, cluster.NodeUp, current.Nodes[91].State)
-	require.Equal(t, &labels, current.Nodes[91].UnconfirmedLabels)
+	renameRack := func(f hostFixture) {
+		f.editNodes(func(node *cluster.Node) { node.UnconfirmedLabels = &labels }, 1, 2, 3, 4)
+	}
+	for _, role := range []config.Role{config.RoleStorage, config.RoleMetadata} {
+		for _, isRenamedFirst := range []bool{true, false} {
+			f := newMachineFixture(t, release.Level5, wideHostProfile, 5, 4)
+			if isRenamedFirst {
+				renameRack(f)
+			}
+			f.addDisk(func(info *cluster.NodeInfo) {
+				info.Address, info.Machine, info.Rack = getHostAddress(10, 91), 77, labels.Rack
+				info.Roles = []config.Role{role}
+			})
+			renameRack(f)
+			current := f.GetMap()
+			require.Empty(t, listConflictIDs(current))
+			require.Equal(t, cluster.NodeUp, current.Nodes[91].State)
+			require.Equal(t, current.Nodes[1].GetPlacementNode().Rack, current.Nodes[91].GetPlacementNode().Rack)
+			require.Equal(t, 2, current.CountLargestRack([]topology.Peer{{ID: 1}, {ID: 91}}))
+		}
+	}
+}
+
+// F1186. The other nodes are still recorded as up, as after a cold start.
+func TestRebootKeepsTheHostCount(t *testing.T) {
+	f := newMachineFixture(t, release.Level5, narrowHostProfile, 2, 9)
+	ids := f.initialMap.SelectNodeIDs(cluster.Node.IsPermanentStorage)
+	current := f.editNodes(func(node *cluster.Node) { node.Address = getHostAddress(10+int(node.ID), node.ID) }, ids...)
+	for _, id := range []topology.NodeID{1, 10, 2, 11, 3, 12, 4, 13} {
+		info := current.Nodes[id].NodeInfo
+		info.Incarnation, info.Machine = 1, f.initialMap.Nodes[id].Machine+70
+		current = f.registerNode(info)
+		require.Equal(t, 2, countPlacementHosts(current), "node %s", id)
+		require.Equal(t, placement.NodeDomain, current.FailureDomain, "node %s", id)
+	}
+}
+
+func TestNodeThatKeepsItsAddressOnAnotherMachineIsNoReboot(t *testing.T) {
+	for name, machine := range map[string]clock.MachineID{"new machine": 77, "known machine": 2} {
+		f := newMachineFixture(t, release.Level5, wideHostProfile, 5, 4)
+		f.restartNode(1, 1, func(info *cluster.NodeInfo) { info.Machine = machine })
+		// The other nodes answer the next probe.
+		current := f.MustEditMap(func(editor mapstore.Editor) error {
+			for id := topology.NodeID(2); id <= 4; id++ {
+				editor.UpdateNode(editor.Nodes[id], mapstore.ApplyInfo(editor.Nodes[id], f.initialMap.Nodes[id].NodeInfo))
+			}
+			return nil
+		})
+		require.Equal(t, machine, current.Nodes[1].Machine, name)
+		for id := topology.NodeID(2); id <= 4; id++ {
+			require.Equal(t, f.initialMap.Nodes[id].NodeInfo, current.Nodes[id].NodeInfo, name)
+		}
+	}
 }
 
 // F1183.

@@ -80,18 +80,20 @@ func finalizeUpgrade(editor mapstore.Editor, _ metadata.Empty) error {
 	return nil
 }
 
-// refuseRackConflicts keeps the activation of release.Level5 from marking nodes down.
+// refuseRackConflicts keeps the activation of release.Level5 from marking nodes down, and from joining racks.
 func refuseRackConflicts(clusterMap *cluster.Map) error {
 	// Level 5 unifies further names of hosts.
 	next := clusterMap.Config
 	next.FormatVersion = release.Level5
-	conflicts := clusterMap.ApplyDelta(cluster.Delta{Config: &next}).GetRackConflicts()
-	nodes := clusterMap.ListNodes(func(node cluster.Node) bool { return node.IsRunning() && conflicts.HasNode(node) })
+	preview := clusterMap.ApplyDelta(cluster.Delta{Config: &next})
+	nodes := preview.ListNodes(func(node cluster.Node) bool {
+		return node.IsRunning() && (preview.GetRackConflicts().HasNode(node) || node.GetRack() != node.Rack)
+	})
 	if clusterMap.FormatVersion >= release.Level5 || len(nodes) == 0 {
 		return nil
 	}
-	return errkind.Conflict.Errorf("node %s would count as down, because its rack is unconfirmed or its host has "+
-		"several: follow the warnings of `restripe status` first", nodes[0].Name)
+	return errkind.Conflict.Errorf("node %s would count as down or in another rack, because a rack is unconfirmed or "+
+		"its host has several: follow the warnings of `restripe status` first", nodes[0].Name)
 }
 
 // activateLevel permits the formats of the required level, once every node that is up refuses the binaries without it.
