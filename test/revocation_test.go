@@ -1,20 +1,39 @@
 package test
 
 import (
+	"path/filepath"
+	"strings"
+	"sync"
 	"syscall"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"restripe/internal/config"
+	"restripe/internal/rpc"
 )
 
 // K28.
 func TestKeyRevocationWaitsForASilentGateway(t *testing.T) {
 	cluster := startCluster(t, "--nodes", "9", "--gateways", "1", "--tablets", "1")
 	key, gateway := cluster.createKey("acme"), cluster.getManifestNode("n00")
+	reducedKey := cluster.createKey("reduced")
 	require.NoError(t, keepError(key.gateways[0].ListBuckets(t.Context())))
 	require.NoError(t, syscall.Kill(gateway.PID, syscall.SIGSTOP))
 	defer func() { _ = syscall.Kill(gateway.PID, syscall.SIGCONT) }()
-	cluster.requireCommandFailure("key revoke --timeout 30s "+key.AccessKey, "may still accept it: n00")
+	var commands sync.WaitGroup
+	for _, commandLine := range []string{
+		"key revoke " + key.AccessKey, "key grant --bucket * --rights read " + reducedKey.AccessKey, "customer suspend reduced",
+	} {
+		commands.Go(func() {
+			_, message, err := captureOutput(cluster.newAdminCommand(strings.Fields(commandLine + " --timeout 30s")...))
+			assert.Error(t, err, commandLine)
+			assert.Contains(t, message, "may not apply it yet: n00", commandLine)
+		})
+	}
+	commands.Wait()
 
 	require.NoError(t, syscall.Kill(gateway.PID, syscall.SIGCONT))
 	cluster.runAdminCommand("key", "revoke", key.AccessKey)
@@ -26,5 +45,33 @@ func TestKeyRevocationWaitsForAGatewayThatRefusesConnections(t *testing.T) {
 	cluster := startCluster(t, "--nodes", "9", "--gateways", "1", "--tablets", "1")
 	key := cluster.createKey("acme")
 	require.NoError(t, syscall.Kill(cluster.getManifestNode("n00").PID, syscall.SIGKILL))
-	cluster.requireCommandFailure("key revoke --timeout 30s "+key.AccessKey, "may still accept it: n00")
+	cluster.requireCommandFailure("key revoke --timeout 30s "+key.AccessKey, "may not apply it yet: n00")
+}
+
+// F1310: a removal does not prove that the gateway's process has ended.
+func TestKeyRevocationWaitsForARemovedGateway(t *testing.T) {
+	cluster := startCluster(t, "--tablets", "1", "--gateways", "2")
+	key := cluster.createKey("acme")
+	cluster.runAdminCommand("node", "drain", "n01", "--wait")
+	cluster.runAdminCommand("node", "remove", "n01")
+	cluster.requireCommandFailure("key revoke --timeout 10s "+key.AccessKey, "just removed or replaced")
+}
+
+// L33.
+func TestReloadedCertificateWithAnotherRoleRevokesTheReplacedOne(t *testing.T) {
+	cluster := startCluster(t, "--nodes", "9", "--gateways", "1", "--tablets", "1")
+	node, err := config.LoadServer(cluster.getManifestNode("n08").ConfigFile)
+	require.NoError(t, err)
+	former, err := rpc.LoadCredentials(node.CredentialsFile)
+	require.NoError(t, err)
+	node.Roles = append(node.Roles, config.RoleGateway)
+	require.NoError(t, config.IssueCredentials(filepath.Join(cluster.directory, "credentials"), []config.Server{node}))
+
+	client := cluster.newClusterClient()
+	require.Eventually(t, func() bool {
+		clusterMap, err := client.SyncMap(t.Context())
+		return err == nil && former.IsAmong(clusterMap.RevokedSerials.ListSerials())
+	}, time.Minute, 100*time.Millisecond)
+	cluster.waitUntilHealthy()
+	require.Regexp(t, `n08 +gateway`, cluster.runAdminCommand("credentials", "list"))
 }

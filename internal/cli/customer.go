@@ -22,8 +22,7 @@ const progressInterval = 5 * time.Second
 func newCustomerCommand() *cobra.Command {
 	return newCommandGroup("customer", "Limit, suspend or purge a customer",
 		newCustomerShowCommand(), newCustomerSetCommand(),
-		newSuspensionCommand("suspend NAME", "Refuse every request of a customer. Its data stays", true),
-		newSuspensionCommand("resume NAME", "End the suspension of a customer", false),
+		newCustomerSuspendCommand(), newCustomerResumeCommand(),
 		newCustomerPurgeCommand())
 }
 
@@ -107,12 +106,22 @@ func newCustomerSetCommand() *cobra.Command {
 	)
 }
 
-func newSuspensionCommand(use, description string, isSuspended bool) *cobra.Command {
-	command := &cobra.Command{Use: use, Short: description}
+func newCustomerSuspendCommand() *cobra.Command {
+	command := &cobra.Command{Use: "suspend NAME", Short: "Refuse every request of a customer. Its data stays"}
+	setRestrictionAction(command, display.PrintCustomer, func(
+		ctx context.Context, client *admin.Client,
+	) (customeradmin.CustomerReport, error) {
+		return client.ChangeCustomer(ctx, access.CustomerChange{Name: command.Flags().Arg(0), IsSuspended: new(true)})
+	}).Args = requireCustomerName
+	return command
+}
+
+func newCustomerResumeCommand() *cobra.Command {
+	command := &cobra.Command{Use: "resume NAME", Short: "End the suspension of a customer"}
 	return setCustomerAction(
 		command,
 		func(client *admin.Client, ctx context.Context, name string) (customeradmin.CustomerReport, error) {
-			return client.ChangeCustomer(ctx, access.CustomerChange{Name: name, IsSuspended: &isSuspended})
+			return client.ChangeCustomer(ctx, access.CustomerChange{Name: name, IsSuspended: new(false)})
 		},
 	)
 }
@@ -132,6 +141,9 @@ func newCustomerPurgeCommand() *cobra.Command {
 			}
 		})
 		if err != nil {
+			return err
+		}
+		if err := client.WaitForGatewayKeys(ctx); err != nil {
 			return err
 		}
 		err = printReport(command, *isJSON, report, display.PrintPurge)

@@ -46,8 +46,32 @@ func setKeyAction[Report any](
 	command *cobra.Command, printText func(io.Writer, Report),
 	action func(context.Context, *admin.Client) (Report, error),
 ) *cobra.Command {
+	return setReportAction(command, requestTimeout, printText, action)
+}
+
+// setRestrictionAction is setKeyAction for an action that can take a right away. It succeeds only once no gateway
+// grants that right.
+func setRestrictionAction[Report any](
+	command *cobra.Command, printText func(io.Writer, Report),
+	action func(context.Context, *admin.Client) (Report, error),
+) *cobra.Command {
+	return setReportAction(command, requestTimeout+access.MaxCacheAge, printText, func(
+		ctx context.Context, client *admin.Client,
+	) (Report, error) {
+		report, err := action(ctx, client)
+		if err != nil {
+			return report, err
+		}
+		return report, client.WaitForGatewayKeys(ctx)
+	})
+}
+
+func setReportAction[Report any](
+	command *cobra.Command, defaultTimeout time.Duration, printText func(io.Writer, Report),
+	action func(context.Context, *admin.Client) (Report, error),
+) *cobra.Command {
 	isJSON := addJSONFlag(command.Flags())
-	return setAdminAction(command, requestTimeout, func(ctx context.Context, client *admin.Client) error {
+	return setAdminAction(command, defaultTimeout, func(ctx context.Context, client *admin.Client) error {
 		report, err := action(ctx, client)
 		if err != nil {
 			return err
@@ -161,7 +185,7 @@ func newKeyGrantCommand() *cobra.Command {
 	var grant access.Grant
 	addGrantFlags(command, &grant)
 	_, _ = command.MarkFlagRequired("bucket"), command.MarkFlagRequired("rights")
-	setKeyAction(command, display.PrintKey, func(
+	setRestrictionAction(command, display.PrintKey, func(
 		ctx context.Context, client *admin.Client,
 	) (customeradmin.KeyReport, error) {
 		return client.SetGrant(ctx, command.Flags().Arg(0), grant)
@@ -173,16 +197,10 @@ func newKeyRevokeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "revoke ACCESS_KEY", Short: "Disable a key permanently. Its customer keeps its buckets",
 	}
-	isJSON := addJSONFlag(command.Flags())
-	setAdminAction(command, requestTimeout+access.MaxCacheAge, func(ctx context.Context, client *admin.Client) error {
-		report, err := client.RevokeKey(ctx, command.Flags().Arg(0))
-		if err != nil {
-			return err
-		}
-		if err := client.WaitForGatewayKeys(ctx); err != nil {
-			return err
-		}
-		return printReport(command, *isJSON, report, display.PrintKey)
+	setRestrictionAction(command, display.PrintKey, func(
+		ctx context.Context, client *admin.Client,
+	) (customeradmin.KeyReport, error) {
+		return client.RevokeKey(ctx, command.Flags().Arg(0))
 	}).Args = requireAccessKey
 	return command
 }

@@ -163,7 +163,7 @@ func (client *Client) ListCertificates(ctx context.Context) ([]CertificateReport
 	}
 	bySerial := map[rpc.SerialNumber]CertificateReport{}
 	for _, node := range clusterMap.Nodes {
-		bySerial[node.CertificateSerial] = CertificateReport{Name: node.Name, Roles: node.Roles}
+		bySerial[node.CertificateSerial] = CertificateReport{Name: node.Name, Roles: node.ListCertificateRoles()}
 	}
 	delete(bySerial, "")
 	authorities := client.Cluster.RPC.GetCredentials().Describe().Authorities

@@ -8,8 +8,11 @@ import (
 	"restripe/internal/cluster/access"
 )
 
-// WaitForGatewayKeys returns once no gateway accepts a key that was revoked before the call. A gateway that does not
-// confirm it may be cut off and still serving, so that takes until its cached keys have expired.
+// departureMargin covers the polls of a removed gateway until it has learned of its removal.
+const departureMargin = 10 * time.Second
+
+// WaitForGatewayKeys returns once every gateway applies the changes of keys and customers that precede the call. A
+// gateway that does not confirm them may be cut off and still serving, so that takes until its cached keys have expired.
 func (client *Client) WaitForGatewayKeys(ctx context.Context) error {
 	expiresAt := time.Now().Add(access.MaxCacheAge)
 	isConfirmed := map[string]bool{}
@@ -30,9 +33,16 @@ func (client *Client) WaitForGatewayKeys(ctx context.Context) error {
 				pendingNames = append(pendingNames, gateway.Name)
 			}
 		}
-		if len(pendingNames) == 0 {
-			return "", nil
+		if len(pendingNames) > 0 {
+			return "the change is stored, but these gateways may not apply it yet: " + describe.JoinNames(pendingNames), nil
 		}
-		return "the key is revoked, but these gateways may still accept it: " + describe.JoinNames(pendingNames), nil
+		now, err := client.GetTime(ctx)
+		if err != nil {
+			return "", err
+		}
+		if now.Before(client.Cluster.GetMap().GatewayLeftAt.Add(access.MaxCacheAge + departureMargin)) {
+			return "the change is stored, but a gateway that was just removed or replaced may not apply it", nil
+		}
+		return "", nil
 	})
 }

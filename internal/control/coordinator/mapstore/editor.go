@@ -100,6 +100,7 @@ func ApplyEdit(base *cluster.Map, transaction *tablet.Transaction, edit func(Edi
 	if err == nil {
 		recordFormerHosts(editor)
 		countStorageJoins(editor)
+		recordGatewayDepartures(editor)
 		updateProtection(editor)
 	}
 	return err

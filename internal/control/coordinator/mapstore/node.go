@@ -6,8 +6,10 @@ import (
 	"slices"
 
 	"restripe/internal/base/release"
+	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
+	"restripe/internal/rpc"
 	"restripe/internal/shard"
 )
 
@@ -35,39 +37,37 @@ func (editor Editor) UpdateNode(node, next cluster.Node) {
 			next.DownReason)
 	} else if next.FreeBytes == node.FreeBytes && next.RepairFreeBytes == node.RepairFreeBytes &&
 		!hasMetadataSpaceChanged(node.NodeInfo, next.NodeInfo) &&
-		next.OutageDuration == node.OutageDuration && next.CertificateSerial == node.CertificateSerial &&
+		next.OutageDuration == node.OutageDuration && next.HasSameCertificate(node.NodeInfo) &&
 		next.Mounts.Directory == node.Mounts.Directory && next.Machine == node.Machine {
 		return
 	}
-	editor.revokeFormerRoles(node, next)
-	next.FormerRoles = nil
-	if editor.FormatVersion >= release.Level5 && next.CertificateSerial == node.CertificateSerial {
-		next.FormerRoles = listLostRoles(node, next)
-	}
+	editor.RevokeReplacedCertificate(node.NodeInfo, next.NodeInfo)
 	editor.PutNode(next)
 }
 
-// listLostRoles returns the roles that next lacks, and that node has had with its certificate.
-func listLostRoles(node, next cluster.Node) []config.Role {
-	return slices.DeleteFunc(slices.Concat(node.Roles, node.FormerRoles), next.HasRole)
-}
-
-// revokeFormerRoles revokes the former certificate of a node that has restarted with a new one and without a role,
-// unless another node has it too. deploy replaces that certificate, but cannot reach the cluster.
-func (editor Editor) revokeFormerRoles(node, next cluster.Node) {
-	former := node.CertificateSerial
-	hasLostRole := len(listLostRoles(node, next)) > 0
-	isReplaced := former != "" && next.CertificateSerial != "" && next.CertificateSerial != former
-	if !hasLostRole || !isReplaced || next.Name != node.Name || next.Address != node.Address {
+// RevokeReplacedCertificate revokes the certificate of former if next has the same name and a certificate with other
+// roles. deploy issues that one, but cannot reach the cluster. Nothing is revoked if a third node has either
+// certificate, as after an exchange of disks or a copy of the wrong file.
+func (editor Editor) RevokeReplacedCertificate(former, next cluster.NodeInfo) {
+	serials := []rpc.SerialNumber{former.CertificateSerial, next.CertificateSerial}
+	if serials[0] == serials[1] || slices.Contains(serials, "") || next.Name != former.Name ||
+		slices.Equal(former.ListCertificateRoles(), next.ListCertificateRoles()) {
 		return
 	}
-	for _, other := range editor.Nodes {
-		if other.CertificateSerial == former && other.ID != node.ID && other.State != cluster.NodeReplaced {
-			return
+	for _, nodes := range []map[topology.NodeID]cluster.Node{editor.Nodes, editor.changes.nodes} {
+		for id, other := range nodes {
+			if slices.Contains(serials, other.CertificateSerial) && id != former.ID && id != next.ID &&
+				other.State != cluster.NodeReplaced {
+				return
+			}
 		}
 	}
 	changed := editor.changes.config
-	changed.RevokedSerials = changed.RevokedSerials.AddSerials(former)
+	// A late report of the replaced certificate must not revoke its successor.
+	if slices.Contains(changed.RevokedSerials.ListSerials(), next.CertificateSerial) {
+		return
+	}
+	changed.RevokedSerials = changed.RevokedSerials.AddSerials(former.CertificateSerial)
 	editor.PutConfig(changed)
 }
 
@@ -85,6 +85,20 @@ func countStorageJoins(editor Editor) {
 	}
 }
 
+// recordGatewayDepartures ends every edit.
+func recordGatewayDepartures(editor Editor) {
+	next := editor.changes.config
+	for id, node := range editor.changes.nodes {
+		former := editor.Nodes[id]
+		if next.FormatVersion >= release.Level5 && former.HasRole(config.RoleGateway) &&
+			former.State != cluster.NodeReplaced && node.State == cluster.NodeReplaced {
+			next.GatewayLeftAt = editor.Transaction.GetTime()
+			editor.PutConfig(next)
+			return
+		}
+	}
+}
+
 // spaceChangeFraction is the relative change of free space that is worth a new map version.
 const spaceChangeFraction = 8
 
@@ -97,7 +111,7 @@ func ApplyInfo(node cluster.Node, info cluster.NodeInfo) cluster.Node {
 		node.Epoch++
 	case node.State != cluster.NodeUp:
 		node.ReturnCount++
-	case !hasAnySpaceChanged(node.NodeInfo, info) && node.CertificateSerial == info.CertificateSerial &&
+	case !hasAnySpaceChanged(node.NodeInfo, info) && node.HasSameCertificate(info) &&
 		node.Mounts.Directory == info.Mounts.Directory && node.Machine == info.Machine:
 		return node
 	}

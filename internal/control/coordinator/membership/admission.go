@@ -118,6 +118,7 @@ func ClaimName(editor mapstore.Editor, holders map[string]cluster.Node, info clu
 		hadStorageRole := holder.HasLostStorageRole || holder.HasRole(config.RoleStorage)
 		node.HasLostStorageRole = hadStorageRole && !holder.Intent.IsDraining
 		editor.UpdateNode(holder, newReplacedNode(holder))
+		editor.RevokeReplacedCertificate(holder.NodeInfo, info)
 	}
 	next := mapstore.ApplyInfo(node, info)
 	next.Name = info.Name

@@ -5,7 +5,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/base/release"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
 	"restripe/internal/control/coordinator/mapstore"
@@ -13,35 +12,74 @@ import (
 	"restripe/internal/rpc"
 )
 
-// L33.
-func TestLossOfARoleRevokesTheReplacedCertificate(t *testing.T) {
+// L33, F1081.
+func TestChangeOfRolesRevokesTheReplacedCertificate(t *testing.T) {
+	storage, gateway := []config.Role{config.RoleStorage}, []config.Role{config.RoleGateway}
 	both := []config.Role{config.RoleStorage, config.RoleGateway}
-	f := roottest.NewWithNodes(t,
-		cluster.Node{NodeInfo: cluster.NodeInfo{ID: 1, Name: "first", Roles: both, CertificateSerial: "a1"}})
-	restartNode := func(serial rpc.SerialNumber, roles []config.Role) cluster.SerialSet {
-		return f.MustEditMap(func(editor mapstore.Editor) error {
-			node := editor.Nodes[1]
-			info := node.NodeInfo
-			info.Incarnation, info.CertificateSerial, info.Roles = info.Incarnation+1, serial, roles
-			editor.UpdateNode(node, mapstore.ApplyInfo(node, info))
-			return nil
-		}).RevokedSerials
+	type report struct {
+		serial              rpc.SerialNumber
+		roles, surplusRoles []config.Role
+		address             string
+		isRestart           bool
 	}
-	require.Empty(t, restartNode("a1", both[:1]), "the node still has the certificate")
-	require.Empty(t, restartNode("a2", both))
-	require.Equal(t, cluster.SerialSet("a2"), restartNode("a3", both[:1]))
+	for name, test := range map[string]struct {
+		reports  []report
+		expected cluster.SerialSet
+	}{
+		"rotation": {[]report{{serial: "a", roles: both}, {serial: "b", roles: both}}, ""},
+		"loss":     {[]report{{serial: "a", roles: both}, {serial: "b", roles: storage, isRestart: true}}, "a"},
+		"gain":     {[]report{{serial: "a", roles: storage}, {serial: "b", roles: both, isRestart: true}}, "a"},
+		"loss with another port": {[]report{
+			{serial: "a", roles: both}, {serial: "b", roles: storage, address: "host:7101", isRestart: true},
+		}, "a"},
+		"configuration without the certificate": {[]report{
+			{serial: "a", roles: both}, {serial: "a", roles: storage, surplusRoles: gateway, isRestart: true},
+		}, ""},
+		"configuration before the certificate": {[]report{
+			{serial: "a", roles: both}, {serial: "a", roles: storage, surplusRoles: gateway, isRestart: true},
+			{serial: "b", roles: storage, isRestart: true}, {serial: "c", roles: storage},
+		}, "a"},
+		"reloaded gain that is undone": {[]report{
+			{serial: "a", roles: storage}, {serial: "b", roles: storage, surplusRoles: gateway},
+			{serial: "c", roles: storage, isRestart: true},
+		}, "a b"},
+		"late report": {[]report{
+			{serial: "a", roles: storage}, {serial: "b", roles: storage, surplusRoles: gateway}, {serial: "a", roles: storage},
+		}, "a"},
+		"file of another node": {[]report{
+			{serial: "a", roles: storage}, {serial: "other", roles: storage, surplusRoles: gateway},
+			{serial: "a", roles: storage, isRestart: true},
+		}, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := roottest.NewWithNodes(t, cluster.Node{NodeInfo: cluster.NodeInfo{ID: 1, Name: "first"}},
+				cluster.Node{NodeInfo: cluster.NodeInfo{ID: 2, Name: "second", Roles: both, CertificateSerial: "other"}})
+			for _, report := range test.reports {
+				f.MustEditMap(func(editor mapstore.Editor) error {
+					node := editor.Nodes[1]
+					info := node.NodeInfo
+					info.CertificateSerial, info.Address = report.serial, report.address
+					info.Roles, info.SurplusRoles = report.roles, report.surplusRoles
+					if report.isRestart {
+						info.Incarnation++
+					}
+					editor.UpdateNode(node, mapstore.ApplyInfo(node, info))
+					return nil
+				})
+			}
+			require.Equal(t, test.expected, f.GetMap().RevokedSerials)
+		})
+	}
+}
 
-	// F1081: the node gets its new configuration two restarts before its new certificate.
-	expected := f.MustEditMap(func(editor mapstore.Editor) error {
-		next := editor.Config
-		next.FormatVersion = release.Level5
-		editor.PutConfig(next)
-		return nil
-	}).RevokedSerials
-	for _, roles := range [][]config.Role{both, both[:1], both[:1]} {
-		require.Equal(t, expected, restartNode("a4", roles))
+func TestNewDiskWithOtherRolesRevokesTheReplacedCertificate(t *testing.T) {
+	info := cluster.NodeInfo{
+		ID: 1, Name: "first", Roles: []config.Role{config.RoleStorage, config.RoleGateway}, CertificateSerial: "a",
 	}
-	expected = expected.AddSerials("a4")
-	require.Equal(t, expected, restartNode("a5", both[:1]))
-	require.Equal(t, expected, restartNode("a6", both[:1]), "a rotation revokes nothing")
+	f := roottest.NewWithNodes(t, cluster.Node{NodeInfo: info})
+	info.ID, info.Roles, info.CertificateSerial = 2, info.Roles[:1], "b"
+	edited := f.MustEditMap(func(editor mapstore.Editor) error {
+		return ClaimName(editor, mapstore.IndexNameHolders(editor.Map), info)
+	})
+	require.Equal(t, cluster.SerialSet("a"), edited.RevokedSerials)
 }
