@@ -86,7 +86,7 @@ func newCohortImportCommand() *cobra.Command {
 	flags.StringArrayVar(&options.mappings, "model", nil,
 		"`MODEL=COHORT`: the rows of this drive model describe this cohort; may be repeated")
 	flags.Var(parsedValue[drivestats.DateOrder]{&options.dateOrder, drivestats.ParseDateOrder, "order"}, "date-order",
-		"dmy or mdy, for dates such as 01/02/2024")
+		"dmy, mdy or ymd, for dates such as 01/02/2024 or 24/01/13")
 	flags.BoolVar(&options.shouldReplace, "replace", false, "delete what has been imported for these cohorts before")
 	setAdminAction(command, 0, func(ctx context.Context, client *admin.Client) error {
 		return options.runImport(ctx, command, client)

@@ -16,6 +16,8 @@ import (
 const (
 	// AdminName is the holder name of the administrator's credentials.
 	AdminName = "admin"
+	// AdministratorsSubdirectory holds the files of further administrators, within the directory of the authority.
+	AdministratorsSubdirectory = "administrators"
 	// AuthorityFileName is the file whose key signs the credentials of a cluster.
 	AuthorityFileName = "authority.key"
 )

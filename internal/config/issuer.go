@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"restripe/internal/base/statefile"
 	"restripe/internal/rpc"
 )
 
@@ -33,7 +34,7 @@ func LoadIssuer(directory string) (*Issuer, error) {
 		AuthorityFileName: &issuer.current, nextFileName: &issuer.next, previousFileName: &issuer.previous,
 	} {
 		path := filepath.Join(directory, name)
-		encoded, err := os.ReadFile(path)
+		encoded, err := statefile.ReadText(path)
 		if errors.Is(err, fs.ErrNotExist) && name != AuthorityFileName {
 			continue
 		}
@@ -157,7 +158,7 @@ func (issuer *Issuer) ListFiles() (map[string]*rpc.Credentials, error) {
 			return err
 		}
 		path := filepath.Join(issuer.directory, name)
-		encoded, err := os.ReadFile(path)
+		encoded, err := statefile.ReadText(path)
 		// The directory may hold other PEM files, such as the certificate of the gateways.
 		credentials, parseErr := rpc.ParseCredentials(encoded)
 		if parseErr == nil && credentials.GetClusterID() == issuer.GetClusterID() {

@@ -47,6 +47,27 @@ func WriteFile[Configuration Admin | Server](path string, configuration Configur
 	return renameio.WriteFile(path, encoded, 0o600, renameio.WithTempDir(filepath.Dir(path)))
 }
 
+// ReplaceSeeds atomically rewrites a valid file, and keeps its other keys.
+func ReplaceSeeds(path string, seeds []string) error {
+	encoded, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	var document map[string]yaml.Node
+	if err := yaml.Unmarshal(encoded, &document); err != nil {
+		return err
+	}
+	var list yaml.Node
+	if err := list.Encode(seeds); err != nil {
+		return err
+	}
+	document["seeds"] = list
+	if encoded, err = yaml.Marshal(document); err != nil {
+		return err
+	}
+	return renameio.WriteFile(path, encoded, 0o600, renameio.WithTempDir(filepath.Dir(path)))
+}
+
 func loadFile(path string, validate func(Server) error) (Server, error) {
 	absolutePath, err := filepath.Abs(path)
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 
 	"restripe/internal/base/keyring"
+	"restripe/internal/base/statefile"
 )
 
 // MasterKeyFileName is the default name of the file with a cluster's master keys.
@@ -34,7 +35,7 @@ func AddMasterKey(path string) (keyring.MasterKey, error) {
 	if _, err := keyring.ReadMasterKeys(path); err != nil {
 		return key, err
 	}
-	content, err := os.ReadFile(path)
+	content, err := statefile.ReadText(path)
 	if err != nil {
 		return key, err
 	}

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/big"
-	"os"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -18,6 +17,7 @@ import (
 	"restripe/internal/base/clock"
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/release"
+	"restripe/internal/base/statefile"
 )
 
 const reloadInterval = time.Second
@@ -173,7 +173,7 @@ type Credentials struct {
 
 // LoadCredentials reads a file that holds the output of IssueCredentials.
 func LoadCredentials(path string) (*Credentials, error) {
-	encoded, err := os.ReadFile(path)
+	encoded, err := statefile.ReadText(path)
 	if err != nil {
 		return nil, err
 	}
@@ -222,7 +222,7 @@ func (credentials *Credentials) Replace(encoded []byte) error {
 func (credentials *Credentials) WatchFile(ctx context.Context, path string) {
 	var previous []byte
 	for hasFailed := false; clock.Sleep(ctx, reloadInterval) == nil; {
-		encoded, err := os.ReadFile(path)
+		encoded, err := statefile.ReadText(path)
 		if bytes.Equal(encoded, previous) && (err == nil || hasFailed) {
 			continue
 		}

@@ -18,6 +18,7 @@ import (
 
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/keyring"
+	"restripe/internal/base/statefile"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/access"
@@ -80,7 +81,7 @@ func getTabletPath(directory string, id tablet.ID) string {
 // Open verifies every file of the backup in directory.
 func Open(directory string) (*Backup, error) {
 	backup, path := &Backup{directory: directory}, filepath.Join(directory, manifestFileName)
-	encoded, err := os.ReadFile(path)
+	encoded, err := statefile.ReadText(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, errkind.NotFound.Errorf("directory %s holds no complete backup: %s does not exist", directory,
 			manifestFileName)

@@ -21,9 +21,6 @@ import (
 	"restripe/internal/rpc"
 )
 
-// administratorsSubdirectory holds the files of IssueAdministrator, within the directory of the authority.
-const administratorsSubdirectory = "administrators"
-
 // CertificateReport describes one certificate. Name is empty if only its revocation is known.
 type CertificateReport struct {
 	Name      string           `json:"name"`
@@ -71,7 +68,7 @@ func (client *Client) IssueAdministrator(
 	if err != nil {
 		return nil, err
 	}
-	directory = filepath.Join(directory, administratorsSubdirectory)
+	directory = filepath.Join(directory, config.AdministratorsSubdirectory)
 	path, configPath := config.GetCredentialsPath(directory, name), filepath.Join(directory, name+".yaml")
 	if _, err := os.Lstat(path); err == nil {
 		return nil, errkind.Conflict.Errorf("%s already exists: replace it with `restripe credentials reissue`", path)

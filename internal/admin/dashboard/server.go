@@ -11,7 +11,6 @@ import (
 	"io/fs"
 	"net"
 	"net/http"
-	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -22,6 +21,7 @@ import (
 
 	"restripe/internal/base/certificate"
 	"restripe/internal/base/errkind"
+	"restripe/internal/base/statefile"
 )
 
 const (
@@ -110,7 +110,7 @@ func loadToken(path string) (string, error) {
 	if path == "" {
 		return rand.Text(), nil
 	}
-	content, err := os.ReadFile(path)
+	content, err := statefile.ReadText(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		content = []byte(rand.Text() + "\n")
 		err = renameio.WriteFile(path, content, 0o600, renameio.WithTempDir(filepath.Dir(path)))

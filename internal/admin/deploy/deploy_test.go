@@ -58,12 +58,25 @@ func TestParseHostsNamesTheCause(t *testing.T) {
 		"a metadata_disk=/a,/b":            "one directory",
 		"a metadata_disk=/a roles=storage": "roles does not include metadata",
 		"a link_bandwidth=fast":            "invalid bandwidth",
+		"a disks=/a,/b,rack=r1":            "follows a comma",
+		"a disks=/a:/b":                    "colon instead of a comma",
+		"a disks=/a:new,/b":                "item of disk_cohorts",
+		"a disks=/a:2024":                  "item of disk_cohorts",
+		"a disks=/mnt/a..f":                "a range",
+		"a disks=/mnt/a,b,c":               "incomplete path",
+		"a journal_disk=/a:/b":             "colon instead of a comma",
 		"../a":                             `invalid host "../a"`,
 	} {
 		_, err := ParseHosts(text)
 		require.ErrorIs(t, err, errkind.Invalid, text)
 		require.ErrorContains(t, err, expectedMessage)
 	}
+}
+
+// F813.
+func TestParseHostsAcceptsUnusualDisks(t *testing.T) {
+	_, err := ParseHosts("a disks=/mnt/pci-0000:00:1f.2-ata-1,/mnt/bay:left/,/mnt/a=b/,../a,/mnt/b/../c")
+	require.NoError(t, err)
 }
 
 func FuzzParseHosts(f *testing.F) {

@@ -131,6 +131,40 @@ func validateDisks(disks []string) error {
 	return nil
 }
 
+// typingErrors match directories that are probably something else. Device names such as pci-0000:00:1f.2 do not match.
+var typingErrors = []struct {
+	pattern *regexp.Regexp
+	meaning string
+}{
+	{regexp.MustCompile(`=`), "a field that follows a comma instead of a space"},
+	{regexp.MustCompile(`:/`), "a list with a colon instead of a comma"},
+	{regexp.MustCompile(`(^|/)[^/:]*:([A-Za-z]|\d{4})[^/:]*$`), "an item of disk_cohorts"},
+	{regexp.MustCompile(`[^/.]\.\.+[^.]`), "a range"},
+}
+
+// validateTypedDisks is validateDisks for a list that an operator has typed. A final slash confirms an unusual name.
+func validateTypedDisks(disks []string) error {
+	if err := validateDisks(disks); err != nil {
+		return err
+	}
+	for _, disk := range disks {
+		var meaning string
+		if !filepath.IsAbs(disk) && !strings.HasPrefix(disk, ".") && slices.ContainsFunc(disks, filepath.IsAbs) {
+			meaning = "an incomplete path"
+		}
+		for _, typingError := range typingErrors {
+			if typingError.pattern.MatchString(disk) {
+				meaning = typingError.meaning
+				break
+			}
+		}
+		if meaning != "" && !strings.HasSuffix(disk, "/") {
+			return fmt.Errorf("disk %q looks like %s: correct it, or append a slash if it is one directory", disk, meaning)
+		}
+	}
+	return nil
+}
+
 // isInvalidInDisk holds for shell syntax, and for the quotes, separators and invisible characters of formatted text.
 func isInvalidInDisk(character rune) bool {
 	return strings.ContainsRune("`{}[]*?;~$\uff0c\u3001\uff1b", character) ||
@@ -169,7 +203,7 @@ func parseHost(fields []string) (Host, error) {
 	if host.MetadataDisk != "" && host.Roles != nil && !slices.Contains(host.Roles, config.RoleMetadata) {
 		return host, fmt.Errorf("metadata_disk is set, but roles does not include %s", config.RoleMetadata)
 	}
-	return host, cmp.Or(host.validateAddress(), validateDisks(host.Disks))
+	return host, cmp.Or(host.validateAddress(), validateTypedDisks(host.Disks))
 }
 
 func (host *Host) setField(key, value string) (err error) {
@@ -189,12 +223,12 @@ func (host *Host) setField(key, value string) (err error) {
 		if len(items) > 1 {
 			return fmt.Errorf("metadata_disk %q must be one directory", value)
 		}
-		host.MetadataDisk, err = value, validateDisks(items)
+		host.MetadataDisk, err = value, validateTypedDisks(items)
 	case "journal_disk":
 		if len(items) > 1 {
 			return fmt.Errorf("journal_disk %q must be one directory", value)
 		}
-		host.JournalDisk, err = value, validateDisks(items)
+		host.JournalDisk, err = value, validateTypedDisks(items)
 	case "link_bandwidth":
 		host.LinkBandwidth, err = config.ParseBandwidth(value)
 	case "roles":

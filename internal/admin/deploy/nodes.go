@@ -48,6 +48,9 @@ func (host Host) planNodes(
 		if !isNewDisk && config.ResolvePath(hostDirectory, node.JournalDirectory) != previous[index].JournalDirectory {
 			merger.notices.addNode(movedJournalNotice, node.Name)
 		}
+		if !isNewDisk && (node.LinkBandwidth != previous[index].LinkBandwidth || node.SharesLink != previous[index].SharesLink) {
+			merger.notices.addNode(changedLinkNotice, node.Name)
+		}
 		if isNewDisk && slices.Contains(roles, config.RoleMetadata) &&
 			slices.Contains(previous.listRoles(), config.RoleMetadata) {
 			merger.notices.addNode(movedRoleNotice, node.Name)
@@ -72,6 +75,8 @@ func (host Host) findMetadataIndex(previous previousNodes, diskByIndex map[int]s
 
 const movedRoleNotice = "Restart one host at a time, with `restripe wait healthy` after each: " +
 	"the metadata role has moved to an empty disk"
+
+const changedLinkNotice = "Restart each node before you start a new one on its host: its part of the link has changed"
 
 const movedJournalNotice = "Stop each node and move its journal's files: journal_directory has changed"
 

@@ -115,6 +115,13 @@ func TestRepeatedRunKeepsEdits(t *testing.T) {
 		"same key": {
 			"cohort", "cohort: old", "a cohort=new", false, getCohort, "new", "Replaced the edited cohort",
 		},
+		"list": {
+			"trusted_proxies", "trusted_proxies: [10.0.0.1, '::1']", "a", false, getProxies, "10.0.0.1/32,::1/128",
+			"Kept the edited trusted_proxies",
+		},
+		"list of a lost role": {
+			"trusted_proxies", "trusted_proxies: [10.0.0.1]", "a roles=metadata", false, getProxies, "", "Replaced",
+		},
 		"adopted edit": {"cohort", "cohort: old", "a cohort=old", false, getCohort, "old", ""},
 		"no edit":      {"capacity", "", "a cohort=new", false, getCohort, "new", ""},
 		"deleted key":  {"access_log_file", "", "a", false, getAccessLog, "", "Kept the edited access_log_file"},
@@ -151,6 +158,7 @@ func TestRepeatedRunKeepsEdits(t *testing.T) {
 func getCapacity(node config.Server) any  { return node.Capacity }
 func getCohort(node config.Server) any    { return node.Cohort }
 func getAccessLog(node config.Server) any { return node.AccessLogFile }
+func getProxies(node config.Server) any   { return node.TrustedProxies.String() }
 func getAddress(node config.Server) any   { return node.Address }
 
 func TestSizingWarnings(t *testing.T) {
@@ -230,4 +238,40 @@ func TestSeedsOutlastEveryMoveOfTheMetadataRole(t *testing.T) {
 			addresses[node.Address] = true
 		}
 	}
+}
+
+// F1314.
+func TestAdministratorsGetTheNewSeedsAndKeepTheirOtherKeys(t *testing.T) {
+	deployment := newTestDeployment(t)
+	deployment.loadNodes("a")
+	paths := []string{
+		filepath.Join(deployment.directory, AdminFileName),
+		filepath.Join(deployment.directory, config.AdministratorsSubdirectory, "alice.yaml"),
+	}
+	expected := config.Admin{Seeds: []string{"a:7100"}, CredentialsFile: "/own.pem", MasterKeyFile: "/vault/master.key"}
+	for _, path := range paths {
+		require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
+		require.NoError(t, config.WriteFile(path, expected))
+	}
+	deployment.loadNodes("a\nb")
+	require.Equal(t, []string{"Give each administrator its copy: the seeds have changed in the file of alice."},
+		deployment.notices)
+	expected.Seeds = []string{"a:7100", "b:7100"}
+	for _, path := range paths {
+		actual, err := config.LoadAdmin(path)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+	}
+}
+
+// F1316.
+func TestNewDiskNamesTheNodesWhosePartOfTheLinkChanges(t *testing.T) {
+	deployment := newTestDeployment(t)
+	deployment.options.LinkBandwidth = 1_000_000_001
+	for range 2 {
+		deployment.loadNodes("a disks=/a,/b,/c\nb")
+		require.Empty(t, deployment.notices)
+	}
+	deployment.loadNodes("a disks=/a,/b,/c\nb disks=/var/lib/restripe,/b")
+	require.Equal(t, []string{changedLinkNotice + " in the file of b-0."}, deployment.notices)
 }

@@ -18,8 +18,11 @@ import (
 	"restripe/internal/config"
 )
 
-// keyValues holds the scalar keys of a server's file, as text.
+// keyValues holds the scalar keys of a server's file as text, and the items of proxiesKey separated by commas.
 type keyValues map[string]string
+
+// proxiesKey is the only list that an operator can edit. The roles and seeds follow from the host list.
+const proxiesKey = "trusted_proxies"
 
 // generatedFile holds what the host list and the options gave each node in the last run. Whatever else a node's file
 // has is an operator's edit.
@@ -56,6 +59,12 @@ func decodeKeyValues(encoded []byte) (keyValues, error) {
 	for key, value := range document {
 		if value.Kind == yaml.ScalarNode && value.Tag != "!!null" {
 			values[key] = value.Value
+		} else if key == proxiesKey {
+			var networks config.Networks
+			if err := value.Decode(&networks); err != nil {
+				return nil, err
+			}
+			values[key] = networks.String()
 		}
 	}
 	return values, nil
@@ -99,7 +108,7 @@ func (merger *overrideMerger) selectEdits(node config.Server, stored keyValues) 
 	keys := maps.Clone(stored)
 	maps.Copy(keys, previous)
 	for key := range keys {
-		isGatewayKey := strings.HasPrefix(key, "s3_") || strings.HasPrefix(key, "access_log_")
+		isGatewayKey := strings.HasPrefix(key, "s3_") || strings.HasPrefix(key, "access_log_") || key == proxiesKey
 		isEditable := !slices.Contains(identityKeys, key) &&
 			(!isGatewayKey || slices.Contains(node.Roles, config.RoleGateway))
 		isUnset := generated[key] == "" || key == "cohort" && generated[key] == config.DefaultCohort
@@ -129,10 +138,16 @@ func applyEdits(node config.Server, edits keyValues) (edited config.Server, err 
 		}
 	}
 	for key, value := range edits {
-		if value != "" {
-			content = append(content, &yaml.Node{Kind: yaml.ScalarNode, Value: key},
-				&yaml.Node{Kind: yaml.ScalarNode, Value: value})
+		if value == "" {
+			continue
 		}
+		encoded := &yaml.Node{Kind: yaml.ScalarNode, Value: value}
+		if key == proxiesKey {
+			if err := encoded.Encode(strings.Split(value, ",")); err != nil {
+				return node, err
+			}
+		}
+		content = append(content, &yaml.Node{Kind: yaml.ScalarNode, Value: key}, encoded)
 	}
 	document.Content = content
 	err = document.Decode(&edited)

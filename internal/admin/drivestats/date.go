@@ -1,9 +1,9 @@
 package drivestats
 
 import (
-	"cmp"
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -18,6 +18,7 @@ type DateOrder string
 const (
 	DayFirst   DateOrder = "dmy"
 	MonthFirst DateOrder = "mdy"
+	YearFirst  DateOrder = "ymd"
 )
 
 const (
@@ -32,19 +33,18 @@ var (
 		"2006-1-2", "2006/1/2", "2006.1.2", "20060102", "2-Jan-2006", "2-Jan-06", "2 Jan 2006", "2 January 2006",
 		"Jan 2, 2006", "January 2, 2006",
 	}
-	// dottedLayouts are day first unless an order is given, because few locales write them month first.
-	dottedLayouts  = map[DateOrder][]string{DayFirst: {"2.1.2006", "2.1.06"}, MonthFirst: {"1.2.2006", "1.2.06"}}
 	layoutsByOrder = map[DateOrder][]string{
-		DayFirst:   {"2/1/2006", "2/1/06", "2-1-2006"},
-		MonthFirst: {"1/2/2006", "1/2/06", "1-2-2006"},
+		DayFirst:   {"2/1/2006", "2/1/06", "2-1-2006", "2-1-06", "2.1.2006", "2.1.06"},
+		MonthFirst: {"1/2/2006", "1/2/06", "1-2-2006", "1-2-06", "1.2.2006", "1.2.06"},
+		YearFirst:  {"06/1/2", "06-1-2", "06.1.2"},
 	}
 )
 
-// ParseDateOrder accepts "dmy" and "mdy" in any case.
+// ParseDateOrder accepts "dmy", "mdy" and "ymd" in any case.
 func ParseDateOrder(text string) (DateOrder, error) {
 	order := DateOrder(strings.ToLower(text))
 	if layoutsByOrder[order] == nil {
-		return "", fmt.Errorf("invalid date order %q: expected %s or %s", text, DayFirst, MonthFirst)
+		return "", fmt.Errorf("invalid date order %q: expected %s, %s or %s", text, DayFirst, MonthFirst, YearFirst)
 	}
 	return order, nil
 }
@@ -55,23 +55,31 @@ func parseDay(text string, order DateOrder) (durability.Day, error) {
 	if day, isValid := parseWithLayouts(date, unambiguousLayouts); isValid {
 		return day, nil
 	}
-	if day, isValid := parseWithLayouts(date, dottedLayouts[cmp.Or(order, DayFirst)]); isValid {
-		return day, nil
-	}
 	if serial, err := strconv.ParseUint(date, 10, 16); err == nil && serial >= 36526 { // 2000-01-01
 		return durability.Day(serial) + spreadsheetEpochDay, nil
 	}
-	dayFirst, isDayFirst := parseWithLayouts(date, layoutsByOrder[DayFirst])
-	monthFirst, isMonthFirst := parseWithLayouts(date, layoutsByOrder[MonthFirst])
-	isDayFirst, isMonthFirst = isDayFirst && order != MonthFirst, isMonthFirst && order != DayFirst
+	orders := []DateOrder{order}
 	switch {
-	case isDayFirst && isMonthFirst && dayFirst != monthFirst:
-		return 0, fmt.Errorf("date %q is either %s or %s: pass --date-order %s or %s", text, dayFirst, monthFirst,
-			DayFirst, MonthFirst)
-	case isDayFirst:
-		return dayFirst, nil
-	case isMonthFirst:
-		return monthFirst, nil
+	case order != "":
+	case strings.Contains(date, "."):
+		// Few locales write dots with the month first.
+		orders = []DateOrder{DayFirst, YearFirst}
+	default:
+		orders = []DateOrder{DayFirst, MonthFirst, YearFirst}
+	}
+	var days []durability.Day
+	var dayNames, orderNames []string
+	for _, candidate := range orders {
+		if day, isValid := parseWithLayouts(date, layoutsByOrder[candidate]); isValid && !slices.Contains(days, day) {
+			days, dayNames, orderNames = append(days, day), append(dayNames, day.String()), append(orderNames, string(candidate))
+		}
+	}
+	if len(days) == 1 {
+		return days[0], nil
+	}
+	if len(days) > 1 {
+		return 0, fmt.Errorf("date %q is either %s: pass --date-order %s", text, strings.Join(dayNames, " or "),
+			strings.Join(orderNames, " or "))
 	}
 	return 0, fmt.Errorf("invalid date %q: expected a date since %d such as 2024-01-31, or one that matches "+
 		"--date-order", text, minYear)

@@ -12,12 +12,12 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
-	"os"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"restripe/internal/base/clock"
+	"restripe/internal/base/statefile"
 )
 
 const reloadInterval = time.Second
@@ -81,8 +81,8 @@ func (reloader *Reloader) countValidCertificates(chain *tls.Certificate) (int, e
 
 // readKeyPair refuses a PEM block that is truncated or damaged, which crypto/tls would skip.
 func (reloader *Reloader) readKeyPair() (tls.Certificate, error) {
-	chainPEM, chainErr := os.ReadFile(reloader.certificatePath)
-	keyPEM, keyErr := os.ReadFile(reloader.keyPath)
+	chainPEM, chainErr := statefile.ReadText(reloader.certificatePath)
+	keyPEM, keyErr := statefile.ReadText(reloader.keyPath)
 	if err := cmp.Or(chainErr, keyErr); err != nil {
 		return tls.Certificate{}, err
 	}

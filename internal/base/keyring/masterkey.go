@@ -12,12 +12,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"slices"
 	"strings"
 
 	"restripe/internal/base/datakey"
 	"restripe/internal/base/errkind"
+	"restripe/internal/base/statefile"
 )
 
 // masterKeyPrefix starts the line of a key, and numbers its format.
@@ -52,7 +52,7 @@ type MasterKeys []MasterKey
 
 // ReadMasterKeys returns no keys if path does not exist.
 func ReadMasterKeys(path string) (MasterKeys, error) {
-	content, err := os.ReadFile(path)
+	content, err := statefile.ReadText(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {

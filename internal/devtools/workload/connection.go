@@ -7,10 +7,10 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"os"
 
 	pool "github.com/libp2p/go-buffer-pool"
 
+	"restripe/internal/base/statefile"
 	"restripe/internal/rpc"
 )
 
@@ -46,7 +46,7 @@ func loadTLSConfig(caPath string) (*tls.Config, error) {
 	if caPath == "" {
 		return &tls.Config{}, nil
 	}
-	encoded, err := os.ReadFile(caPath)
+	encoded, err := statefile.ReadText(caPath)
 	if err != nil {
 		return nil, fmt.Errorf("read CA file: %w", err)
 	}
