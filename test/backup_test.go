@@ -137,6 +137,14 @@ func TestRestoreKeepsNewerData(t *testing.T) {
 		require.Equal(t, report.QuarantinedBytes, cluster.getStatus().Quarantine.StoredBytes)
 		cluster.verifyObjects(kept)
 		cluster.requireUnreadable(deleted)
+		// F806.
+		var unreadableBytes int64
+		for tolerance, byteCount := range cluster.getStatus().LogicalBytesByFaultTolerance {
+			if tolerance < 0 {
+				unreadableBytes += byteCount
+			}
+		}
+		require.GreaterOrEqual(t, unreadableBytes, sumSizes(deleted))
 		cluster.requireFilesSurvive(hashes, slices.Concat(kept[:8], deleted[1:]), "12+3")
 		cluster.verifyObjects(kept[8:])
 		cluster.requireUnreadable(deleted[:1])

@@ -81,6 +81,8 @@ func checkRoles(t *testing.T, running *testCluster) {
 		t.Cleanup(client.RPC.Close)
 		_, err = access.GetChanges.Call(t.Context(), client.Router, metadata.RootTablet, 0)
 		requireRoleCheck(t, role == config.RoleGateway, err)
+		_, err = access.GetChangePage.Call(t.Context(), client.Router, metadata.RootTablet, access.ChangePageRequest{})
+		requireRoleCheck(t, role == config.RoleGateway, err)
 		_, err = tablet.Method[struct{}, struct{}]("test.Undeclared").Call(t.Context(), client.Router,
 			metadata.RootTablet, struct{}{})
 		require.ErrorContains(t, err, "no role may call")

@@ -168,6 +168,9 @@ func checkRecordQuota(t *testing.T, cluster *testCluster) {
 // checkRateLimits asserts only least durations, which a loaded machine cannot break.
 func checkRateLimits(t *testing.T, cluster *testCluster) {
 	const bucket, size = "paced", 512 << 10
+	requireFailure(t, cluster.newAdminCommand("customer", "set", "paced", "--request-rate", "20"), "does not exist")
+	// The limits precede the key that the gateways fetch at its first use.
+	cluster.createKey("paced")
 	cluster.runAdminCommand("customer", "set", "paced", "--request-rate", "20", "--bandwidth", "1MiB/s")
 	gateways := cluster.createKey("paced").gateways
 	require.NoError(t, gateways[0].MakeBucket(t.Context(), bucket, minio.MakeBucketOptions{}))
@@ -196,7 +199,7 @@ func checkRateLimits(t *testing.T, cluster *testCluster) {
 	}), time.Second)
 	require.NoError(t, gateways[0].RemoveObject(t.Context(), bucket, "key", minio.RemoveObjectOptions{}))
 	require.Regexp(t, `paced +active +none +none +1.00 MiB/s`,
-		cluster.runAdminCommand("customer", "set", "paced", "--request-rate", "0"))
+		cluster.runAdminCommand("customer", "set", "paced", "--request-rate", "none"))
 }
 
 func checkSuspensionAndPurge(t *testing.T, cluster *testCluster) {

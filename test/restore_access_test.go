@@ -3,10 +3,12 @@ package test
 import (
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/admin/customeradmin"
 	"restripe/internal/admin/keyadmin"
 	"restripe/internal/base/keyring"
 	"restripe/internal/config"
@@ -42,6 +44,7 @@ func TestRestoreGivesNoAccessBack(t *testing.T) {
 		require.Len(t, report.RepeatedRestrictions, 4)
 		require.False(t, report.MayLackRestrictions)
 		require.Empty(t, report.InactiveMasterKey)
+		checkUsageNamesRollback(t, cluster, report.BackupTime)
 
 		require.NoError(t, config.WriteMasterKeys(masterKeyPath, masters[1:]))
 		status := decodeJSON[keyadmin.EncryptionStatus](t, cluster.runAdminCommand("encryption", "status", "--json"))
@@ -72,4 +75,15 @@ func TestQuarantineKeepsStorageNodes(t *testing.T) {
 	requireFailure(t, c.newAdminCommand("node", "remove", name), "may hold quarantined files")
 	c.runAdminCommand("metadata", "release-quarantine", "--delete-newer-data")
 	c.runAdminCommand("node", "remove", name)
+}
+
+// F808.
+func checkUsageNamesRollback(t *testing.T, cluster *testCluster, backupTime time.Time) {
+	output, message, err := captureOutput(cluster.newAdminCommand("usage", "--json"))
+	require.NoError(t, err)
+	require.Contains(t, message, "lacks the requests, ingress and egress")
+	rollbacks := decodeJSON[customeradmin.UsageReport](t, output).Rollbacks
+	require.Len(t, rollbacks, 1)
+	require.WithinDuration(t, backupTime, rollbacks[0].BackupTime, time.Second)
+	require.WithinRange(t, rollbacks[0].RestoredAt, backupTime, time.Now().Add(time.Minute))
 }

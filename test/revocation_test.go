@@ -1,6 +1,7 @@
 package test
 
 import (
+	"os"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/admin/customeradmin"
 	"restripe/internal/config"
 	"restripe/internal/rpc"
 )
@@ -74,4 +76,22 @@ func TestReloadedCertificateWithAnotherRoleRevokesTheReplacedOne(t *testing.T) {
 	}, time.Minute, 100*time.Millisecond)
 	cluster.waitUntilHealthy()
 	require.Regexp(t, `n08 +gateway`, cluster.runAdminCommand("credentials", "list"))
+}
+
+// F811.
+func TestKeyWhoseSecretCannotBeWrittenIsRevoked(t *testing.T) {
+	cluster := startCluster(t, "--nodes", "9", "--gateways", "1", "--tablets", "1")
+	output, err := os.OpenFile("/dev/full", os.O_WRONLY, 0)
+	require.NoError(t, err)
+	defer output.Close()
+	for _, commandLine := range []string{"key create --customer acme", "key create --customer acme --json", "init"} {
+		var message strings.Builder
+		command := cluster.newAdminCommand(strings.Fields(commandLine)...)
+		command.Stdout, command.Stderr = output, &message
+		require.Error(t, command.Run(), commandLine)
+		require.Contains(t, message.String(), "no space left", commandLine)
+	}
+	keys := decodeJSON[[]customeradmin.KeyReport](t, cluster.runAdminCommand("key", "list", "--customer", "acme", "--json"))
+	require.Len(t, keys, 2)
+	require.True(t, keys[0].IsRevoked && keys[1].IsRevoked)
 }

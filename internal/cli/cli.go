@@ -30,12 +30,18 @@ func RunCommand(ctx context.Context, arguments []string, stdout, stderr io.Write
 	root.AddCommand(newAuditCommand(), newCredentialsCommand(), newUpgradeCommand())
 	root.Version = describeVersion()
 	registerCompletions(root)
+	requireDecimalFlags(root)
 	refuseRepeatedFlags(root)
 	root.SilenceErrors, root.SilenceUsage = true, true
 	root.SetArgs(arguments)
-	root.SetOut(stdout)
+	output := &checkedOutput{destination: stdout}
+	root.SetOut(output)
 	root.SetErr(stderr)
-	if err := root.ExecuteContext(ctx); err != nil {
+	err := root.ExecuteContext(ctx)
+	if err == nil {
+		err = output.getError()
+	}
+	if err != nil {
 		fmt.Fprintln(stderr, "restripe:", strings.ReplaceAll(strings.TrimSpace(err.Error()), "\n", "; "))
 		if membership.IsFinalRefusal(err) {
 			return removedNodeExitCode

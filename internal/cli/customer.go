@@ -12,6 +12,7 @@ import (
 
 	"restripe/internal/admin"
 	"restripe/internal/admin/customeradmin"
+	"restripe/internal/base/errkind"
 	"restripe/internal/cli/display"
 	"restripe/internal/cluster/access"
 	"restripe/internal/config"
@@ -49,7 +50,7 @@ func newCustomerShowCommand() *cobra.Command {
 	return setCustomerAction(command, (*admin.Client).GetCustomer)
 }
 
-// limitValue is a pflag.Value that leaves its target nil unless the flag is set. "none" and "0" remove the limit.
+// limitValue is a pflag.Value that leaves its target nil unless the flag is set. "none" removes the limit.
 type limitValue struct {
 	target   **int64
 	parse    func(string) (int64, error)
@@ -58,8 +59,11 @@ type limitValue struct {
 
 func (value limitValue) Set(text string) (err error) {
 	*value.target = new(int64)
-	if text != "0" && !strings.EqualFold(text, "none") {
-		**value.target, err = value.parse(text)
+	if strings.EqualFold(text, "none") {
+		return nil
+	}
+	if **value.target, err = value.parse(text); err == nil && **value.target == 0 {
+		return errors.New("a limit must be above 0: pass none to remove it, or suspend the customer")
 	}
 	return err
 }
@@ -100,6 +104,12 @@ func newCustomerSetCommand() *cobra.Command {
 	return setCustomerAction(
 		command,
 		func(client *admin.Client, ctx context.Context, name string) (customeradmin.CustomerReport, error) {
+			// A misspelt name would otherwise get the limits.
+			if report, err := client.GetCustomer(ctx, name); errors.Is(err, errkind.NotFound) {
+				return report, fmt.Errorf("%w: a new customer needs a key first", err)
+			} else if err != nil {
+				return report, err
+			}
 			change.Name = name
 			return client.ChangeCustomer(ctx, change)
 		},

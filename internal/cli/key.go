@@ -87,20 +87,6 @@ func requireAccessKey(command *cobra.Command, arguments []string) error {
 	return nil
 }
 
-// restrictOutputFile makes a file to which the output is redirected unreadable for other users, before it gets a
-// secret.
-func restrictOutputFile(command *cobra.Command) {
-	file, isFile := command.OutOrStdout().(*os.File)
-	if !isFile {
-		return
-	}
-	if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
-		if err := file.Chmod(info.Mode() &^ 0o077); err != nil {
-			fmt.Fprintln(command.ErrOrStderr(), "Other users may be able to read the output file:", err)
-		}
-	}
-}
-
 func printKeyPair(output io.Writer, accessKey, secretKey string) {
 	fmt.Fprintf(output, "%s=%s\n%s=%s\n", accessKeyVariable, accessKey, secretKeyVariable, secretKey)
 }
@@ -133,17 +119,26 @@ func newKeyCreateCommand() *cobra.Command {
 	printText := func(output io.Writer, key customeradmin.KeyReport) {
 		printKeyPair(output, key.AccessKey, key.SecretKey)
 	}
-	return setKeyAction(command, printText, func(
-		ctx context.Context, client *admin.Client,
-	) (customeradmin.KeyReport, error) {
+	isJSON := addJSONFlag(command.Flags())
+	return setAdminAction(command, requestTimeout, func(ctx context.Context, client *admin.Client) error {
 		if err := config.ValidateName("--customer", request.Customer); err != nil {
-			return customeradmin.KeyReport{}, err
+			return err
 		}
-		restrictOutputFile(command)
 		request.AccessKey, request.SecretKey = access.GenerateKeyPair()
 		report, err := client.CreateKey(ctx, *request)
+		if err != nil {
+			return err
+		}
 		report.SecretKey = request.SecretKey
-		return report, err
+		err = printSecret(command, func() error { return printReport(command, *isJSON, report, printText) })
+		if err == nil {
+			return nil
+		}
+		if _, revocationErr := client.RevokeKey(ctx, report.AccessKey); revocationErr != nil {
+			return fmt.Errorf("%w; revoke the new key %s, which this command could not: %w", err, report.AccessKey,
+				revocationErr)
+		}
+		return fmt.Errorf("%w; the new key is revoked", err)
 	})
 }
 

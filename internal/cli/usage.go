@@ -72,6 +72,9 @@ func newUsageCommand() *cobra.Command {
 		if report.Gap != "" {
 			command.PrintErrln("Warning: the stored bytes are not exact:", report.Gap)
 		}
+		for _, rollback := range report.Rollbacks {
+			command.PrintErrln("Warning:", display.FormatRollback(rollback))
+		}
 		if *isCSV {
 			return display.WriteUsageCSV(command.OutOrStdout(), report, query.IncludesDays)
 		}

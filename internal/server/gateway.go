@@ -11,6 +11,7 @@ import (
 
 	"restripe/internal/base/certificate"
 	"restripe/internal/base/qos"
+	"restripe/internal/base/release"
 	"restripe/internal/cluster/access"
 	"restripe/internal/cluster/usage"
 	"restripe/internal/config"
@@ -33,7 +34,9 @@ func (node *process) startGateway(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	keys := access.NewCache(node.cluster.Router)
+	keys := access.NewCache(node.cluster.Router, func() release.Level {
+		return node.cluster.RPC.GetCredentials().GetLevels().Active
+	})
 	vault := access.NewVault(keys, node.settings.GetMasterKeyFile())
 	node.startTask(ctx, keys.PollKeys)
 	node.startTask(ctx, vault.PollFile)

@@ -110,7 +110,7 @@ func TestStopAndDrainKeepWritableNodesAndGateway(t *testing.T) {
 		return report.GetError()
 	}
 	require.ErrorContains(t, c.admin.StartDrain(c.ctx, selectNodes(c.metadataNodes[0]), false),
-		"no gateway would be left")
+		"no gateway would be left (first start other hosts with that role")
 
 	c.removeFreeSpace(c.storageNodes[10:])
 	require.NoError(t, checkStop(c.storageNodes[0], c.storageNodes[14]))

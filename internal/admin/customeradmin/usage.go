@@ -10,9 +10,14 @@ import (
 
 	"restripe/internal/admin/adminconn"
 	"restripe/internal/base/errkind"
+	"restripe/internal/base/release"
+	"restripe/internal/cluster"
 	"restripe/internal/cluster/usage"
 	"restripe/internal/metadata"
 )
+
+// activityPageSize keeps a reply under 10 MiB.
+const activityPageSize = 50_000
 
 // UsageQuery selects a UsageReport.
 type UsageQuery struct {
@@ -35,6 +40,8 @@ type UsageReport struct {
 	LastDay    string    `json:"to"`
 	// Gap says why the stored bytes are not exact, or is empty.
 	Gap string `json:"gap,omitempty"`
+	// Rollbacks are the parts of the period whose requests, ingress and egress a restore has discarded.
+	Rollbacks []cluster.Rollback `json:"rollbacks,omitempty"`
 	// Customers and their buckets are ordered by name.
 	Customers []*CustomerUsage `json:"customers"`
 }
@@ -72,9 +79,16 @@ func (client *Client) GetUsage(ctx context.Context, query UsageQuery) (*UsageRep
 	if err := query.resolvePeriod(usage.GetDay(now)); err != nil {
 		return nil, err
 	}
+	clusterMap, err := client.Cluster.SyncMap(ctx)
+	if err != nil {
+		return nil, err
+	}
 	fetchDay := func(ctx context.Context, day usage.Day) ([]usage.DailyRecord, error) {
-		return adminconn.CallRoot(ctx, client.Conn, usage.GetActivity,
-			usage.ActivityRequest{Day: day, Customer: query.Customer})
+		request := usage.ActivityRequest{Day: day, Customer: query.Customer}
+		if clusterMap.FormatVersion >= release.Level5 {
+			request.Limit = activityPageSize
+		}
+		return client.fetchActivity(ctx, request)
 	}
 	var builder *usageBuilder
 	var records []usage.DailyRecord
@@ -101,7 +115,25 @@ func (client *Client) GetUsage(ctx context.Context, query UsageQuery) (*UsageRep
 	if query.Customer != "" && len(builder.customers) == 0 {
 		return nil, errkind.NotFound.Errorf("customer %q has no key, limit, bucket or activity", query.Customer)
 	}
+	builder.report.Rollbacks = clusterMap.ListRollbacks(query.FirstDay.GetStart(), (query.LastDay + 1).GetStart())
 	return builder.finishReport(), nil
+}
+
+// fetchActivity returns all pages of request.
+func (client *Client) fetchActivity(
+	ctx context.Context, request usage.ActivityRequest,
+) (records []usage.DailyRecord, err error) {
+	for {
+		page, err := adminconn.CallRoot(ctx, client.Conn, usage.GetActivity, request)
+		if err != nil {
+			return nil, err
+		}
+		records = append(records, page...)
+		if request.Limit == 0 || len(page) < request.Limit {
+			return records, nil
+		}
+		request.After = &page[len(page)-1].Key
+	}
 }
 
 func (client *Client) fetchStorage(ctx context.Context, query UsageQuery) (storage usage.Storage, err error) {

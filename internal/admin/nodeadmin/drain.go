@@ -78,12 +78,17 @@ func (client *Client) planDrain(ctx context.Context, selected selection, allowsO
 	drainingIDs := cluster.ListNodeIDs(draining.ListNodes(func(node cluster.Node) bool {
 		return node.Intent.IsDraining
 	}))
+	roleReasons := slices.Concat(
+		listGatewayRefusals(draining.PreviewNodes(drainingIDs, markStopped), selected.nodes), listReplicaRefusals(draining))
+	if len(roleReasons) > 0 {
+		roleReasons[len(roleReasons)-1] += " (first start other hosts with that role, or give it to them with roles= " +
+			"and `restripe deploy`)"
+	}
 	reasons := slices.Concat(
 		listWriteRefusals(draining),
 		listPlacementRefusals(selected.Map, selected.listIDs(), cluster.NewDrainChange(allowsOtherCohorts)),
 		listToleranceRefusals(selected.Map, draining),
-		listGatewayRefusals(draining.PreviewNodes(drainingIDs, markStopped), selected.nodes),
-		listSpaceRefusals(draining, usage), listReplicaRefusals(draining),
+		listSpaceRefusals(draining, usage), roleReasons,
 	)
 	if cohortReasons := listCohortRefusals(selected, usage, allowsOtherCohorts); len(cohortReasons) > 0 {
 		return newDrainPlan(selected, usage, nil, append(reasons, cohortReasons...)), nil

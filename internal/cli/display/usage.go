@@ -8,8 +8,10 @@ import (
 	"iter"
 	"slices"
 	"strconv"
+	"time"
 
 	"restripe/internal/admin/customeradmin"
+	"restripe/internal/cluster"
 	"restripe/internal/cluster/usage"
 	"restripe/internal/config"
 )
@@ -104,6 +106,16 @@ func PrintUsage(output io.Writer, report *customeradmin.UsageReport, includesBuc
 	}
 	table.Flush()
 	fmt.Fprintf(buffered, "\nThe last four columns cover %s to %s, in UTC.\n", report.FirstDay, report.LastDay)
+}
+
+// FormatRollback says what a usage report lacks.
+func FormatRollback(rollback cluster.Rollback) string {
+	end := "its restore"
+	if !rollback.RestoredAt.IsZero() {
+		end += " at " + rollback.RestoredAt.UTC().Format(time.RFC3339)
+	}
+	return fmt.Sprintf("the usage lacks the requests, ingress and egress between the backup of %s and %s",
+		rollback.BackupTime.UTC().Format(time.RFC3339), end)
 }
 
 func appendIntegers(fields []string, values ...int64) []string {

@@ -1,9 +1,11 @@
 package access
 
 import (
+	"bytes"
 	"math"
 	"slices"
 
+	"restripe/internal/base/codec"
 	"restripe/internal/base/keyring"
 	"restripe/internal/metadata"
 	"restripe/internal/tablet"
@@ -18,7 +20,11 @@ const (
 	changeLogTable table.Table[changeLogEntry] = 0xc4 // inverted number of the change
 )
 
-const changeLogLength = 1024
+const (
+	changeLogLength = 1024
+	// pageBytes is the size of the records after which a reply or a transaction takes no further one.
+	pageBytes = 1 << 20
+)
 
 type changeCounter struct {
 	ChangeCount uint64 `cbor:"1,keyasint,omitempty"`
@@ -37,6 +43,18 @@ type Changes struct {
 	Customers []Customer
 	// Ring is nil if it has not changed.
 	Ring *keyring.Ring `cbor:",omitempty"`
+}
+
+// ChangePageRequest selects the records that were written after a version, from the tablet key Start on.
+type ChangePageRequest struct {
+	AfterVersion uint64
+	Start        []byte
+}
+
+// ChangePage is a part of the Changes. Next is the Start of the following page, or empty.
+type ChangePage struct {
+	Changes Changes
+	Next    []byte
 }
 
 func newChangeLogKey(number uint64) []byte { return table.AppendInteger(nil, math.MaxUint64-number) }
@@ -74,63 +92,112 @@ func storeChanges(transaction *tablet.Transaction, changes Changes) error {
 
 // ReadChanges returns the records that were written after a version. It reads all records only if the log does not
 // reach back to that version.
-func ReadChanges(reader tablet.Reader, afterVersion uint64) (changes Changes, err error) {
-	changes.Version, err = keyVersionTable.GetVersion(reader, nil)
-	if err != nil || changes.Version == afterVersion {
-		return changes, err
-	}
-	var changed changeLogEntry
-	isLogSufficient := false
-	err = changeLogTable.Scan(reader, table.Span{}, func(row table.Row[changeLogEntry]) (bool, error) {
-		isLogSufficient = row.Version <= afterVersion
-		if !isLogSufficient {
-			changed.AccessKeys = append(changed.AccessKeys, row.Record.AccessKeys...)
-			changed.Customers = append(changed.Customers, row.Record.Customers...)
-			changed.HasRing = changed.HasRing || row.Record.HasRing
-		}
-		return !isLogSufficient, nil
+func ReadChanges(reader tablet.Reader, afterVersion uint64) (Changes, error) {
+	return collectChanges(afterVersion, func(request ChangePageRequest) (ChangePage, error) {
+		return readChangePage(reader, request)
 	})
-	if err != nil {
-		return changes, err
-	}
-	if !isLogSufficient || changed.HasRing {
-		ring, err := getRing(reader, metadata.Empty{})
-		if err != nil {
-			return changes, err
-		}
-		changes.Ring = &ring
-	}
-	if !isLogSufficient {
-		if changes.Keys, err = scanRecords(reader, keyTable); err == nil {
-			changes.Customers, err = scanRecords(reader, customerTable)
-		}
-		return changes, err
-	}
-	if changes.Keys, err = getRecords(reader, keyTable, changed.AccessKeys); err == nil {
-		changes.Customers, err = getRecords(reader, customerTable, changed.Customers)
+}
+
+// collectChanges joins pages that may be read at different times. The result has the version of the first page, so
+// the next call returns a record that was written behind the cursor.
+func collectChanges(afterVersion uint64, getPage func(ChangePageRequest) (ChangePage, error)) (Changes, error) {
+	page, err := getPage(ChangePageRequest{AfterVersion: afterVersion})
+	changes := page.Changes
+	for err == nil && len(page.Next) > 0 {
+		page, err = getPage(ChangePageRequest{AfterVersion: afterVersion, Start: page.Next})
+		changes.Keys = append(changes.Keys, page.Changes.Keys...)
+		changes.Customers = append(changes.Customers, page.Changes.Customers...)
 	}
 	return changes, err
 }
 
-func scanRecords[Record any](reader tablet.Reader, source table.Table[Record]) (records []Record, err error) {
-	err = source.Scan(reader, table.Span{}, func(row table.Row[Record]) (bool, error) {
-		records = append(records, row.Record)
-		return true, nil
-	})
-	return records, err
+func readChangePage(reader tablet.Reader, request ChangePageRequest) (page ChangePage, err error) {
+	page.Changes.Version, err = keyVersionTable.GetVersion(reader, nil)
+	if err != nil || page.Changes.Version == request.AfterVersion {
+		return page, err
+	}
+	changed, isLogSufficient, err := readChangeLog(reader, request.AfterVersion)
+	if err != nil {
+		return page, err
+	}
+	if len(request.Start) == 0 && (!isLogSufficient || changed.HasRing) {
+		ring, err := getRing(reader, metadata.Empty{})
+		if err != nil {
+			return page, err
+		}
+		page.Changes.Ring = &ring
+	}
+	byteCount := 0
+	addRecord := func(key, value []byte, _ uint64) (more bool, err error) {
+		if byteCount >= pageBytes {
+			page.Next = bytes.Clone(key)
+			return false, nil
+		}
+		byteCount += len(value)
+		return true, page.Changes.addRecord(key, value)
+	}
+	if isLogSufficient {
+		err = changed.visitRecords(reader, request.Start, addRecord)
+		return page, err
+	}
+	for _, prefix := range [][]byte{keyTable.NewKey(nil), customerTable.NewKey(nil)} {
+		start, end := slices.MaxFunc([][]byte{prefix, request.Start}, bytes.Compare), table.GetPrefixEnd(prefix)
+		if err == nil && len(page.Next) == 0 && bytes.Compare(start, end) < 0 {
+			err = reader.Scan(start, end, addRecord)
+		}
+	}
+	return page, err
 }
 
-func getRecords[Record any](reader tablet.Reader, source table.Table[Record], names []string) ([]Record, error) {
-	var records []Record
-	slices.Sort(names)
-	for _, name := range slices.Compact(names) {
-		record, _, err := source.Get(reader, []byte(name))
-		if err != nil {
-			return nil, err
+// readChangeLog merges the entries after a version. isSufficient is false if the log does not reach back to it.
+func readChangeLog(reader tablet.Reader, afterVersion uint64) (changed changeLogEntry, isSufficient bool, err error) {
+	err = changeLogTable.Scan(reader, table.Span{}, func(row table.Row[changeLogEntry]) (bool, error) {
+		isSufficient = row.Version <= afterVersion
+		if !isSufficient {
+			changed.AccessKeys = append(changed.AccessKeys, row.Record.AccessKeys...)
+			changed.Customers = append(changed.Customers, row.Record.Customers...)
+			changed.HasRing = changed.HasRing || row.Record.HasRing
 		}
-		records = append(records, record)
+		return !isSufficient, nil
+	})
+	return changed, isSufficient, err
+}
+
+// visitRecords visits the records that entry names, in the order of their tablet keys and from start on.
+func (entry changeLogEntry) visitRecords(
+	reader tablet.Reader, start []byte, visit func(key, value []byte, version uint64) (more bool, err error),
+) error {
+	var keys [][]byte
+	for _, accessKey := range entry.AccessKeys {
+		keys = append(keys, keyTable.NewKey([]byte(accessKey)))
 	}
-	return records, nil
+	for _, name := range entry.Customers {
+		keys = append(keys, customerTable.NewKey([]byte(name)))
+	}
+	keys = slices.DeleteFunc(keys, func(key []byte) bool { return bytes.Compare(key, start) < 0 })
+	slices.SortFunc(keys, bytes.Compare)
+	for _, key := range slices.CompactFunc(keys, bytes.Equal) {
+		value, version, err := reader.Get(key)
+		if err != nil {
+			return err
+		}
+		if more, err := visit(key, value, version); !more || err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// addRecord takes a record of keyTable or customerTable.
+func (changes *Changes) addRecord(key, value []byte) error {
+	if keyTable.HasKey(key) {
+		record, err := codec.Decode[Key](value)
+		changes.Keys = append(changes.Keys, record)
+		return err
+	}
+	record, err := codec.Decode[Customer](value)
+	changes.Customers = append(changes.Customers, record)
+	return err
 }
 
 // Replica is a copy of the keys that are not revoked, and of the customers that are not IsDefault. The zero value is

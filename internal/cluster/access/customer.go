@@ -1,9 +1,11 @@
 package access
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 
+	"restripe/internal/base/codec"
 	"restripe/internal/base/errkind"
 	"restripe/internal/config"
 	"restripe/internal/tablet"
@@ -140,6 +142,62 @@ func (customer Customer) RequireSuspension() error {
 	return errkind.Conflict.Errorf("customer %q is not suspended: run restripe customer suspend first", customer.Name)
 }
 
+// serveCustomerReset first revokes the keys that exceed one transaction. Those steps have the conditions of
+// resetCustomer, and leave its refusal to it.
+func serveCustomerReset(ctx context.Context, leader *tablet.Leader, id tablet.RequestID, name string) (Customer, error) {
+	for start := []byte{}; start != nil; {
+		var next []byte
+		err := tablet.UpdateLocally(ctx, leader, keyLockKey, func(transaction *tablet.Transaction) (err error) {
+			next, err = revokeFullPage(transaction, id, name, start)
+			return err
+		})
+		if err != nil {
+			return Customer{}, err
+		}
+		start = next
+	}
+	return tablet.Update(ctx, leader, id, keyLockKey, func(transaction *tablet.Transaction) (Customer, error) {
+		return resetCustomer(transaction, name)
+	})
+}
+
+// revokeFullPage returns nil, and changes nothing, at the last page or if the customer has changed since the call id.
+func revokeFullPage(transaction *tablet.Transaction, id tablet.RequestID, name string, start []byte) ([]byte, error) {
+	version, err := customerTable.GetVersion(transaction, []byte(name))
+	if err != nil || version > id.BaseIndex {
+		return nil, err
+	}
+	customer, _, err := customerTable.Get(transaction, []byte(name))
+	if err != nil || !customer.IsSuspended {
+		return nil, err
+	}
+	keys, next, err := listRevocations(transaction, name, start)
+	if err != nil || next == nil {
+		return nil, err
+	}
+	return next, storeChanges(transaction, Changes{Keys: keys})
+}
+
+// listRevocations returns a page of the customer's valid keys from start on, as revoked. next is nil after the last.
+func listRevocations(reader tablet.Reader, name string, start []byte) (keys []Key, next []byte, err error) {
+	byteCount := 0
+	err = keyTable.Scan(reader, table.Span{Start: start}, func(row table.Row[Key]) (bool, error) {
+		key := row.Record
+		if key.Customer != name || key.IsRevoked {
+			return true, nil
+		}
+		if byteCount >= pageBytes {
+			next = bytes.Clone(row.Key)
+			return false, nil
+		}
+		key.removeSecret()
+		key.IsRevoked = true
+		keys, byteCount = append(keys, key), byteCount+len(codec.Encode(key))
+		return true, nil
+	})
+	return keys, next, err
+}
+
 func resetCustomer(transaction *tablet.Transaction, name string) (Customer, error) {
 	if err := transaction.RequireUnchangedSinceCall(customerTable.NewKey([]byte(name))); err != nil {
 		return Customer{}, err
@@ -148,12 +206,12 @@ func resetCustomer(transaction *tablet.Transaction, name string) (Customer, erro
 	if err := cmp.Or(err, customer.RequireSuspension()); err != nil {
 		return customer, err
 	}
-	keys, err := listKeys(transaction, name)
+	keys, next, err := listRevocations(transaction, name, nil)
 	if err != nil {
 		return customer, err
 	}
-	for index := range keys {
-		keys[index].IsRevoked = true
+	if next != nil {
+		return customer, errkind.Conflict.Errorf("customer %q got new keys during its purge: repeat the command", name)
 	}
 	customer = Customer{Name: name}
 	return customer, storeChanges(transaction, Changes{Keys: keys, Customers: []Customer{customer}})

@@ -20,7 +20,7 @@ const (
 	maxGrantCount = 1000
 )
 
-// Methods of the root tablet. Only GetChanges returns secrets.
+// Methods of the root tablet. Only GetChanges and GetChangePage return secrets.
 const (
 	CreateKey tablet.Method[Key, Key]          = "access.CreateKey"
 	RevokeKey tablet.Method[string, Key]       = "access.RevokeKey"
@@ -29,6 +29,8 @@ const (
 	ListKeys tablet.Method[string, []Key] = "access.ListKeys"
 	// GetChanges returns the keys and customers that were written after a version.
 	GetChanges tablet.Method[uint64, Changes] = "access.GetChanges"
+	// GetChangePage replaces GetChanges at release.Level5, because that reply has no bound.
+	GetChangePage tablet.Method[ChangePageRequest, ChangePage] = "access.GetChangePage"
 )
 
 // GrantRequest replaces one grant of a key.
@@ -45,8 +47,9 @@ func RegisterHandlers(host *tablet.Host) {
 	handleKeyUpdate(host, SetGrant, setGrant)
 	ListKeys.HandleView(host, listKeys)
 	GetChanges.HandleView(host, ReadChanges)
+	GetChangePage.HandleView(host, readChangePage)
 	handleUpdate(host, ChangeCustomer, changeCustomer)
-	handleUpdate(host, ResetCustomer, resetCustomer)
+	ResetCustomer.Handle(host, serveCustomerReset)
 	GetCustomerRecord.HandleView(host, getCustomer)
 }
 

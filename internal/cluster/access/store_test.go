@@ -2,10 +2,14 @@ package access
 
 import (
 	"fmt"
+	"maps"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/base/codec"
 	"restripe/internal/base/errkind"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/tablettest"
@@ -95,4 +99,66 @@ func TestChangesOfACustomer(t *testing.T) {
 	f.syncReplica(&replica)
 	require.Empty(t, replica.Customers)
 	require.Equal(t, map[string]Key{"bob": {AccessKey: "bob", SecretKey: "secret", Customer: "bob"}}, replica.Keys)
+}
+
+// newLargeKey returns a key whose record has about half of pageBytes.
+func newLargeKey(accessKey, customer string) Key {
+	return Key{AccessKey: accessKey, Customer: customer, Grants: Grants{strings.Repeat("x", pageBytes/2): AllRights}}
+}
+
+// F1312.
+func TestPagesOfChangesMissNoRecord(t *testing.T) {
+	f := newStoreFixture(t)
+	var logged, unlogged Replica
+	f.putKey(Key{AccessKey: "first"})
+	f.syncReplica(&logged)
+	for index := range 6 {
+		f.putKey(newLargeKey(fmt.Sprint(index), "alice"))
+	}
+	_, err := runUpdate(f, changeCustomer, CustomerChange{Name: "alice", IsSuspended: new(true)})
+	require.NoError(t, err)
+	for index, replica := range []*Replica{&logged, &unlogged} {
+		revoked := fmt.Sprint(index)
+		changes, err := collectChanges(replica.Version, func(request ChangePageRequest) (ChangePage, error) {
+			page, err := tablet.View(t.Context(), f.leader, func(reader tablet.Reader) (ChangePage, error) {
+				return readChangePage(reader, request)
+			})
+			require.Less(t, len(codec.Encode(page)), 2*pageBytes)
+			if len(request.Start) == 0 {
+				f.putKey(Key{AccessKey: revoked, IsRevoked: true})
+			}
+			return page, err
+		})
+		require.NoError(t, err)
+		replica.ApplyChanges(changes)
+		require.Len(t, replica.Keys, 7-index)
+		require.True(t, replica.Customers["alice"].IsSuspended)
+		require.Equal(t, 1, f.syncReplica(replica), "the key that was revoked behind the cursor")
+		require.NotContains(t, replica.Keys, revoked)
+	}
+}
+
+// F1312.
+func TestResetRevokesMoreKeysThanATransactionHolds(t *testing.T) {
+	t.Parallel()
+	leader, router := tablettest.StartLeaderWithRouter(t, RegisterHandlers)
+	f := storeFixture{t, leader}
+	const keyCount = 2*tablet.MaxBatchBytes/pageBytes + 1
+	for index := range keyCount {
+		f.putKey(newLargeKey(fmt.Sprint(index), "alice"))
+	}
+	f.putKey(Key{AccessKey: "20-bob", Customer: "bob"})
+	var replica Replica
+	_, err := ResetCustomer.Call(t.Context(), router, leader.GetID(), "alice")
+	require.ErrorIs(t, err, errkind.Conflict)
+	f.syncReplica(&replica)
+	require.Equal(t, keyCount+1, len(replica.Keys))
+
+	_, err = ChangeCustomer.Call(t.Context(), router, leader.GetID(), CustomerChange{Name: "alice", IsSuspended: new(true)})
+	require.NoError(t, err)
+	_, err = ResetCustomer.Call(t.Context(), router, leader.GetID(), "alice")
+	require.NoError(t, err)
+	f.syncReplica(&replica)
+	require.Equal(t, []string{"20-bob"}, slices.Collect(maps.Keys(replica.Keys)))
+	require.Empty(t, replica.Customers)
 }

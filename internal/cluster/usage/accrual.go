@@ -1,7 +1,9 @@
 package usage
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -24,7 +26,7 @@ const (
 
 // checkpoint says up to when the stored byte-hours of each shard of the buckets reach.
 type checkpoint struct {
-	// UnixMilliseconds is 0 before the first flush.
+	// UnixMilliseconds is 0 before the first measurement.
 	UnixMilliseconds [shardCount]int64 `cbor:"1,keyasint"`
 	NextShard        int               `cbor:"2,keyasint,omitempty"`
 }
@@ -43,15 +45,12 @@ type accrual struct {
 }
 
 // addInterval charges buckets from the previous call until now.
-func (accrual *accrual) addInterval(buckets []bucketSum, now time.Time) error {
+func (accrual *accrual) addInterval(ctx context.Context, buckets []bucketSum, now time.Time) error {
 	accrual.mutex.Lock()
 	defer accrual.mutex.Unlock()
-	if len(buckets) == 0 && accrual.accrued == nil {
-		return nil
-	}
 	if accrual.accrued == nil {
-		stored, err := tablet.ViewUnconfirmed(accrual.leader, readCheckpoint)
-		if err != nil {
+		stored, err := accrual.loadCheckpoint(ctx, now)
+		if err != nil || len(buckets) == 0 {
 			return err
 		}
 		accrual.accrued = &stored
@@ -59,7 +58,7 @@ func (accrual *accrual) addInterval(buckets []bucketSum, now time.Time) error {
 	end, minStart := now.UnixMilli(), (GetDay(now) - RetentionDays + 1).GetStart().UnixMilli()
 	for _, bucket := range buckets {
 		shard := xxh3.HashString(bucket.Name) % shardCount
-		if start := accrual.accrued.UnixMilliseconds[shard]; start != 0 && bucket.Usage.GetBilledBytes() > 0 {
+		if start := accrual.accrued.UnixMilliseconds[shard]; bucket.Usage.GetBilledBytes() > 0 {
 			accrual.chargeBucket(shard, bucket.BucketStorage, max(start, minStart, bucket.createdAt.UnixMilli()), end)
 		}
 	}
@@ -67,6 +66,25 @@ func (accrual *accrual) addInterval(buckets []bucketSum, now time.Time) error {
 		accrual.accrued.UnixMilliseconds[shard] = end
 	}
 	return nil
+}
+
+// loadCheckpoint first stores now for each shard that has no time, so that the next leader knows where its charges begin.
+func (accrual *accrual) loadCheckpoint(ctx context.Context, now time.Time) (stored checkpoint, err error) {
+	stored, err = tablet.ViewUnconfirmed(accrual.leader, readCheckpoint)
+	if err != nil || !slices.Contains(stored.UnixMilliseconds[:], 0) {
+		return stored, err
+	}
+	err = tablet.UpdateLocally(ctx, accrual.leader, activityLockKey, func(transaction *tablet.Transaction) (err error) {
+		if stored, err = readCheckpoint(transaction); err != nil {
+			return err
+		}
+		for shard, start := range stored.UnixMilliseconds {
+			stored.UnixMilliseconds[shard] = cmp.Or(start, now.UnixMilli())
+		}
+		checkpointTable.Put(transaction, nil, stored)
+		return nil
+	})
+	return stored, err
 }
 
 // chargeBucket splits the milliseconds from start to end at each midnight.
@@ -155,10 +173,16 @@ func (accrual *accrual) readDay(ctx context.Context, request ActivityRequest) ([
 		for key, byteHours := range shard {
 			if index, isStored := indexByKey[key]; isStored {
 				records[index].Activity.ByteHours += byteHours
-			} else if key.Day == request.Day && (request.Customer == "" || key.Customer == request.Customer) {
+			} else if key.Day == request.Day && (request.Customer == "" || key.Customer == request.Customer) &&
+				(request.After == nil || compareKeys(key, *request.After) > 0) {
 				records = append(records, DailyRecord{Key: key, Activity: Activity{ByteHours: byteHours}})
 			}
 		}
+	}
+	slices.SortFunc(records, func(left, right DailyRecord) int { return compareKeys(left.Key, right.Key) })
+	// A pending record that follows a full page of stored ones may lack its stored part, and is dropped here.
+	if request.Limit > 0 {
+		records = records[:min(len(records), request.Limit)]
 	}
 	return records, nil
 }

@@ -1,6 +1,7 @@
 package usage
 
 import (
+	"cmp"
 	"strings"
 	"time"
 
@@ -76,6 +77,12 @@ func (key DailyKey) encodeKey() []byte {
 	return append(newDayPrefix(key.Day), key.Customer+"\x00"+key.Bucket...)
 }
 
+// compareKeys has the order of encodeKey.
+func compareKeys(left, right DailyKey) int {
+	return cmp.Or(cmp.Compare(left.Day, right.Day), cmp.Compare(left.Customer, right.Customer),
+		cmp.Compare(left.Bucket, right.Bucket))
+}
+
 // addRecords adds the activity of a customer's buckets beyond maxCustomerRecords to the record without a bucket. It
 // requires activityLockKey.
 func addRecords(transaction *tablet.Transaction, records []DailyRecord) error {
@@ -129,16 +136,26 @@ func (limiter recordLimiter) selectKey(key DailyKey) (DailyKey, error) {
 	return key, err
 }
 
-func readRecords(reader tablet.Reader, request ActivityRequest) (records []DailyRecord, err error) {
-	span := table.Span{Prefix: newDayPrefix(request.Day)}
+// getKeyRange returns the keys of activityTable that request selects.
+func (request ActivityRequest) getKeyRange() (start, end []byte) {
+	start = newDayPrefix(request.Day)
 	if request.Customer != "" {
-		span.Prefix = DailyKey{Day: request.Day, Customer: request.Customer}.encodeKey()
+		start = DailyKey{Day: request.Day, Customer: request.Customer}.encodeKey()
 	}
-	err = activityTable.Scan(reader, span, func(row table.Row[Activity]) (bool, error) {
+	end = table.GetPrefixEnd(start)
+	if request.After != nil {
+		start = append(request.After.encodeKey(), 0)
+	}
+	return start, end
+}
+
+func readRecords(reader tablet.Reader, request ActivityRequest) (records []DailyRecord, err error) {
+	start, end := request.getKeyRange()
+	err = activityTable.ScanRange(reader, start, end, func(row table.Row[Activity]) (bool, error) {
 		key := DailyKey{Day: request.Day}
 		key.Customer, key.Bucket, _ = strings.Cut(string(row.Key[dayKeySize:]), "\x00")
 		records = append(records, DailyRecord{Key: key, Activity: row.Record})
-		return true, nil
+		return len(records) != request.Limit, nil
 	})
 	return records, err
 }

@@ -89,7 +89,7 @@ func (ledger *ledger) measureStorage(ctx context.Context, isLinearizable bool) (
 	if !result.isUsable {
 		return storage, nil
 	}
-	if err := ledger.accrual.addInterval(result.buckets, storage.MeasuredAt); err != nil {
+	if err := ledger.accrual.addInterval(ctx, result.buckets, storage.MeasuredAt); err != nil {
 		return nil, err
 	}
 	return storage, ledger.updateQuotas(ctx, storage)

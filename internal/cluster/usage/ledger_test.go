@@ -272,7 +272,8 @@ func newBucketSums(bucketCount int) (buckets []bucketSum) {
 }
 
 func (f *fixture) addInterval(buckets []bucketSum, hour int) {
-	require.NoError(f.t, f.ledger.accrual.addInterval(buckets, testDay.GetStart().Add(time.Duration(hour)*time.Hour)))
+	require.NoError(f.t, f.ledger.accrual.addInterval(f.t.Context(), buckets,
+		testDay.GetStart().Add(time.Duration(hour)*time.Hour)))
 }
 
 func (f *fixture) flushShards() { require.NoError(f.t, f.ledger.accrual.flushShards(f.t.Context())) }
@@ -311,6 +312,48 @@ func TestEveryIntervalIsChargedOnceAcrossLeaders(t *testing.T) {
 	}
 	require.Equal(t, map[float64]int{40: bucketCount}, f.countByByteHours(testDay))
 	require.Equal(t, map[float64]int{30: bucketCount}, f.countByByteHours(testDay+1))
+}
+
+// F810.
+func TestFailoverBeforeTheFirstFlushLosesNoInterval(t *testing.T) {
+	for name, firstBucketCount := range map[string]int{"existing buckets": 2, "later buckets": 0} {
+		t.Run(name, func(t *testing.T) {
+			f, buckets := newFixture(t), newBucketSums(2)
+			f.addInterval(buckets[:firstBucketCount], 20)
+			f.changeLeader()
+			f.addInterval(buckets, 23)
+			require.Equal(t, map[float64]int{30: 2}, f.countByByteHours(testDay))
+		})
+	}
+}
+
+func TestActivityPagesHaveEachStoredAndPendingRecordOnce(t *testing.T) {
+	f, buckets := newFixture(t), newBucketSums(20)
+	for index := range buckets {
+		buckets[index].Customer = []string{"al", "al-ice", "bob"}[index%3]
+	}
+	f.addInterval(buckets, 20)
+	f.addInterval(buckets[:12], 21)
+	f.flushShards()
+	f.addInterval(buckets[6:], 22)
+	for customer, expectedCount := range map[string]int{"": 20, "al": 7} {
+		expected, err := f.ledger.getActivity(t.Context(), ActivityRequest{Day: testDay, Customer: customer})
+		require.NoError(t, err)
+		require.Len(t, expected, expectedCount)
+		for limit := 1; limit <= expectedCount+1; limit++ {
+			var records []DailyRecord
+			for request := (ActivityRequest{Day: testDay, Customer: customer, Limit: limit}); ; {
+				page, err := f.ledger.getActivity(t.Context(), request)
+				require.NoError(t, err)
+				require.LessOrEqual(t, len(page), limit)
+				if records = append(records, page...); len(page) < limit {
+					break
+				}
+				request.After = &page[limit-1].Key
+			}
+			require.Equal(t, expected, records, "limit %d", limit)
+		}
+	}
 }
 
 func TestByteHoursBeginAtTheCreationAndExpire(t *testing.T) {

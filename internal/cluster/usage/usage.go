@@ -27,7 +27,7 @@ const measurementInterval = 5 * time.Second
 const (
 	// GetStorage returns what the buckets hold now.
 	GetStorage tablet.Method[StorageRequest, Storage] = "usage.GetStorage"
-	// GetActivity returns the records of one day, in no order.
+	// GetActivity returns the records of one day, ordered by customer and bucket.
 	GetActivity tablet.Method[ActivityRequest, []DailyRecord] = "usage.GetActivity"
 )
 
@@ -59,6 +59,9 @@ type BucketStorage struct {
 type ActivityRequest struct {
 	Day      Day
 	Customer string
+	// Limit, unless 0, is the size of a page, and After the last key of the previous page. They need release.Level5.
+	Limit int       `cbor:",omitempty"`
+	After *DailyKey `cbor:",omitempty"`
 }
 
 // Service is the part of this package that runs on a metadata server.

@@ -212,7 +212,8 @@ func (entry *Entry) addToSummary(summary *reporting.Summary) {
 	}
 	summary.LogicalBytes += logicalBytes
 	summary.LogicalBytesByProfile[entry.layout.profileName] += logicalBytes
-	undecodableBytes := min(logicalBytes, entry.State.UndecodableBlocks.CountBlocks()*int64(entry.State.Code.DataSlots)*shard.BlockSize)
+	undecodableBytes := min(logicalBytes, entry.State.LostRowBytes+
+		entry.State.UndecodableBlocks.CountBlocks()*int64(entry.State.Code.DataSlots)*shard.BlockSize)
 	if undecodableBytes > 0 {
 		summary.LogicalBytesByFaultTolerance[min(entry.layout.faultTolerance, -1)] += undecodableBytes
 	}

@@ -6,13 +6,18 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/base/budget"
+	"restripe/internal/base/errkind"
 	"restripe/internal/cluster/access"
+	"restripe/internal/gateway/object"
 	"restripe/internal/gateway/s3/apierror"
 	"restripe/internal/gateway/s3/exchange"
+	"restripe/internal/metadata"
 )
 
 func newLimitedKeyStore(limits access.Customer) singleKeyStore {
@@ -116,4 +121,43 @@ func TestOutcomeNamesOnlyExistingBuckets(t *testing.T) {
 	require.Empty(t, (<-outcomes).Bucket)
 	fixture.sendBytes(http.MethodGet, "GET /bucket HTTP/1.1\r\nHost: localhost\r\n\r\n")
 	require.Empty(t, (<-outcomes).Customer)
+}
+
+// F809.
+func TestOutcomeCountsOnlyTheBodyThatIsSent(t *testing.T) {
+	outcomes := make(chan Outcome, 1)
+	options := testOptions
+	options.Observe = func(outcome Outcome) { outcomes <- outcome }
+	fixture := newOptionsFixture(t, options)
+	for _, method := range []string{http.MethodGet, http.MethodHead} {
+		for _, target := range []string{"/bucket", "/bucket/absent", "/absent"} {
+			response := fixture.sendRequest(rawRequest{method: method, target: target})
+			require.EqualValues(t, len(response.body), (<-outcomes).SentBytes, "%s %s", method, target)
+		}
+	}
+}
+
+// lateFailureBackend fails each write after its response has begun.
+type lateFailureBackend struct{ *memoryBackend }
+
+func (lateFailureBackend) PutObject(context.Context, object.PutRequest) (metadata.Object, error) {
+	time.Sleep(2 * expectedKeepAliveInterval)
+	return metadata.Object{}, errkind.Unavailable
+}
+
+// F1311.
+func TestOutcomeHasTheStatusOfALateFailure(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		outcomes, backend := make(chan Outcome, 1), lateFailureBackend{newMemoryBackend()}
+		backend.buckets[testBucket] = map[string]memoryObject{"source": newMemoryObject([]byte(newContent))}
+		options := testOptions
+		options.Observe = func(outcome Outcome) { outcomes <- outcome }
+		connection := connectWithPipe(t, NewServer(backend, options))
+		head, _ := newCopyRequest("/bucket/key", nil).encodeRequest()
+		writeText(t, connection, head)
+		response := readResponse(timeoutReader{connection}, http.MethodPut)
+		require.Equal(t, http.StatusOK, response.status)
+		require.Contains(t, response.body, "<Error>")
+		require.Equal(t, http.StatusServiceUnavailable, (<-outcomes).Status)
+	})
 }

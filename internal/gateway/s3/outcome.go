@@ -80,5 +80,5 @@ func (call *call) getRecordedStatus() int {
 	if call.response.Summary.IsAbandoned {
 		return StatusClientDisconnected
 	}
-	return cmp.Or(call.response.GetStatus(), http.StatusOK)
+	return cmp.Or(call.response.Summary.ErrorStatus, call.response.GetStatus(), http.StatusOK)
 }

@@ -46,6 +46,8 @@ type VolumeState struct {
 	Usage        Usage
 	Allocation   Allocation
 	HasFreedRows bool
+	// LostRowBytes is the size of the data chunks of the rows that a restore has not found, with their padding.
+	LostRowBytes int64
 }
 
 // ReadVolumeState fails with errkind.NotFound if the volume has been deleted.
@@ -88,9 +90,10 @@ func completeVolumeState(reader tablet.Reader, volume VersionedVolume) (state Vo
 	// The record's flag outlasts the last lost row, which goes when its extents are deleted, or are found elsewhere by
 	// the restore.
 	if state.HasLostRows {
-		if state.HasLostRows, err = subtractLostRows(reader, volume.ID, state.Usage.BlocksByUsedSlots); err != nil {
+		if state.LostRowBytes, err = subtractLostRows(reader, volume.ID, state.Usage.BlocksByUsedSlots); err != nil {
 			return state, err
 		}
+		state.HasLostRows = state.LostRowBytes > 0
 	}
 	if len(state.UndecodableBlocks) > 0 {
 		live, err := ListLiveRows(reader, volume.ID, 0, math.MaxInt64)
@@ -109,16 +112,16 @@ func subtractLostRows(
 	reader tablet.Reader,
 	id shard.VolumeID,
 	blocksByUsedSlots map[int]int64,
-) (hasLostRows bool, err error) {
+) (lostRowBytes int64, err error) {
 	err = LostTable.Scan(reader, table.Span{Prefix: NewVolumeKey(id)}, func(row table.Row[RowRecord]) (bool, error) {
-		hasLostRows = true
+		lostRowBytes += row.Record.ChunkBlocks * int64(row.Record.UsedSlots) * shard.BlockSize
 		blocksByUsedSlots[row.Record.UsedSlots] -= row.Record.ChunkBlocks
 		if blocksByUsedSlots[row.Record.UsedSlots] == 0 {
 			delete(blocksByUsedSlots, row.Record.UsedSlots)
 		}
 		return true, nil
 	})
-	return hasLostRows, err
+	return lostRowBytes, err
 }
 
 // ListWritableVolumes returns the open volumes that have offsets left to reserve.

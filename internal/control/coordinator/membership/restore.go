@@ -8,6 +8,7 @@ import (
 
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/keyring"
+	"restripe/internal/base/release"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/access"
@@ -89,7 +90,12 @@ func refuseInterruptedRestore(leader *tablet.Leader, reader tablet.Reader) error
 // putRestoredMap counts every node as down, and then registers reachedNodes. Rows that the backup lists may have
 // been punched since, so it clears the incarnations, which gives each node a new epoch when it answers.
 func putRestoredMap(editor mapstore.Editor, reachedNodes []cluster.NodeInfo) error {
-	editor.PutConfig(editor.Config)
+	restored := editor.Config
+	if restored.FormatVersion >= release.Level5 {
+		restored.Rollbacks = append(slices.Clip(restored.Rollbacks),
+			cluster.Rollback{BackupTime: restored.Restore.BackupTime, RestoredAt: editor.Transaction.GetTime()})
+	}
+	editor.PutConfig(restored)
 	for _, entry := range editor.Tablets {
 		editor.PutTablet(entry)
 	}

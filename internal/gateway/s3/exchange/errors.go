@@ -109,7 +109,7 @@ func (response *Response) logFailure(err error) {
 
 func (response *Response) WriteError(err error) {
 	apiError := response.ConvertError(err)
-	response.Summary.ErrorCode = apiError.Code.Name
+	response.Summary.ErrorCode, response.Summary.ErrorStatus = apiError.Code.Name, apiError.Code.Status
 	isDisconnected := response.request.HTTP.Context().Err() != nil || errors.Is(err, httpconn.ErrClientDisconnected)
 	if isDisconnected && (apiError.Code == apierror.ServiceUnavailable || apiError.Code == apierror.InternalError) {
 		response.Summary.IsAbandoned, response.Summary.ErrorCode = true, disconnectedErrorCode

@@ -23,7 +23,9 @@ type Response struct {
 
 // Summary has what the access log and the metrics need beyond the status and the byte counts.
 type Summary struct {
-	ErrorCode      string
+	ErrorCode string
+	// ErrorStatus is that of ErrorCode. It differs from the status of a response that began before the error.
+	ErrorStatus    int
 	VersionID      metadata.VersionID
 	DeletedEntries []DeletedEntry
 	// IsObjectRead is true for an authorized GetObject.
@@ -92,6 +94,10 @@ func (response *Response) WriteDocument(status int, rootName string, content any
 		response.SetHeader("Content-Type", "application/xml")
 		response.SetHeader("Content-Length", strconv.Itoa(document.GetSize()))
 		response.WriteHeader(status)
+	}
+	// net/http would discard the body, but count it as written.
+	if response.request.HTTP.Method == http.MethodHead {
+		return nil
 	}
 	document.RunTransfer(func() {
 		for _, chunk := range document.GetChunks() {
