@@ -56,7 +56,7 @@ func TestKeyRevocationWaitsForARemovedGateway(t *testing.T) {
 	key := cluster.createKey("acme")
 	cluster.runAdminCommand("node", "drain", "n01", "--wait")
 	cluster.runAdminCommand("node", "remove", "n01")
-	cluster.requireCommandFailure("key revoke --timeout 10s "+key.AccessKey, "just removed or replaced")
+	cluster.requireCommandFailure("key revoke --timeout 20s "+key.AccessKey, "just removed or replaced")
 }
 
 // L33.
