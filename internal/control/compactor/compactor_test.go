@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -380,5 +382,46 @@ func TestMoveIsPostponedIfTheShardsOfAnUnreadableSourceHaveChanged(t *testing.T)
 			require.Equal(t, test.expectsPostponement, isPostponement(err), err)
 			require.Equal(t, test.expectsPostponement, len(m.unreadableMembers) == 0)
 		})
+	}
+}
+
+// F1207. A later collection would merge two sparse volumes.
+func TestMovesLeaveOneSparseVolumeInAnyOrderOfReservations(t *testing.T) {
+	t.Parallel()
+	const rowsPerVolume, rowCount = 4, 10
+	for delayedIndex := range 3 {
+		term, _ := controltest.StartConfirmedTerm(t, &controltest.StubRoot{}, func(host *tablet.Host) {
+			allocator.TakeRingIndex.Handle(host, new(allocator.RingIndexIssuer).ServeRingIndex)
+		})
+		clusterMap := term.Cluster.GetMap()
+		*clusterMap = *controltest.NewRackMap(12, slices.Repeat([]int{20}, 15)...)
+		settings := &clusterMap.Settings
+		settings.TabletCount, settings.VolumeSize = 1, rowsPerVolume*settings.GetRowSize()
+		compactor := New(Dependencies{
+			Leader: term.Leader, Cluster: term.Cluster, Shares: workload.NewShares(),
+			Index:     volumeindex.New(t.Context(), term.Leader, term.Cluster, controltest.NewBudget()),
+			Allocator: allocator.New(t.Context(), term.Leader, term.Cluster, nil),
+		})
+		member := volumemeta.Member{Extent: shard.Extent{Volume: 1, Length: settings.GetRowSize()}}
+		row := packing.NewPacker(*settings).AddMembers([]packing.Candidate{{Member: member}})[0]
+		pass := newMovePass(compactor, packing.Policy{Settings: *settings}, 0, time.Time{})
+		pass.unreservedBytes.Store(rowCount * row.GetByteCount())
+		var openTargets []func() int
+		for range rowCount {
+			openTargets = append(openTargets, pass.deferOpenTarget(row))
+		}
+		delayed := openTargets[delayedIndex]
+		rowCounts := map[shard.VolumeID]int{}
+		for _, takeOpenTarget := range append(slices.Delete(openTargets, delayedIndex, delayedIndex+1), delayed) {
+			request := pack.Request{
+				Code: settings.Code, ChunkSize: settings.ChunkSize, SpaceUse: shard.GrowthUse,
+				Members: []pack.Member{{Extent: member.Extent}},
+			}
+			volume, err := compactor.reserveTarget(t.Context(), &request, row, nil, takeOpenTarget)
+			require.NoError(t, err)
+			rowCounts[volume.ID]++
+		}
+		require.Equal(t, []int{2, rowsPerVolume, rowsPerVolume}, slices.Sorted(maps.Values(rowCounts)),
+			"move %d reserves last", delayedIndex)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -44,6 +45,8 @@ type movePass struct {
 	// hasQuarantine limits the pass to damaged rows, whose members lack redundancy. No other move is worth its space
 	// while the old copies cannot be punched.
 	hasQuarantine bool
+	// unreservedBytes estimates the members for which no move has reserved blocks yet.
+	unreservedBytes atomic.Int64
 
 	// These fields belong to the goroutine of moveMembers.
 	packer  *packing.Packer
@@ -168,6 +171,7 @@ func (pass *movePass) planMoves(
 	for _, row := range queues[volumemeta.DirtyRow] {
 		pass.remainingBytes += row.LiveBytes
 	}
+	pass.unreservedBytes.Store(pass.remainingBytes)
 	return plan, queues, err
 }
 
@@ -348,18 +352,29 @@ func (pass *movePass) startMoves(ctx context.Context, rows []packing.Row) {
 		}
 		pass.oldCopyBytes += row.GetByteCount()
 		row.KeepsProfile = pass.lacksConversionSpace
-		openTarget := pass.policy.GetOpenTarget(pass.remainingBytes, pass.getConcurrency())
+		takeOpenTarget := pass.deferOpenTarget(row)
 		pass.remainingBytes -= row.GetByteCount()
 		pass.startedCount++
 		pass.runningCount++
 		pass.moves.Go(func() error {
 			defer func() { pass.endedMoves <- struct{}{} }()
 			defer releaseHold()
-			moved, err := pass.moveRow(ctx, row, openTarget)
+			// The move may end without a reservation.
+			defer takeOpenTarget()
+			moved, err := pass.moveRow(ctx, row, takeOpenTarget)
 			pass.recordOutcome(moved, err)
 			return err
 		})
 	}
+}
+
+// deferOpenTarget returns a function whose first call counts row as reserved, and computes its open target. Moves reserve
+// in any order. With the target of its start, a move that reserves last would open a volume that no row is left to fill.
+func (pass *movePass) deferOpenTarget(row packing.Row) func() int {
+	return sync.OnceValue(func() int {
+		byteCount := row.GetByteCount()
+		return pass.policy.GetOpenTarget(pass.unreservedBytes.Add(-byteCount)+byteCount, pass.getConcurrency())
+	})
 }
 
 // waitForWorker returns once a move has ended or the tablet's share has grown, if the pass is at its limit. The backlog

@@ -37,14 +37,14 @@ const (
 // moveRow has a storage node copy the members of row to a packed volume, and then swaps their extents. It returns the
 // members that were copied, unless all of them have changed meanwhile, also with the error of another member.
 func (compactor *Compactor) moveRow(
-	ctx context.Context, row packing.Row, openTarget int,
+	ctx context.Context, row packing.Row, takeOpenTarget func() int,
 ) ([]volumemeta.MovedMember, error) {
 	sources, err := compactor.readSources(row)
 	if err != nil || len(sources) == 0 {
 		return nil, err
 	}
 	request, members := compactor.prepareRequest(row, sources)
-	volume, err := compactor.reserveTarget(ctx, &request, row, sources, openTarget)
+	volume, err := compactor.reserveTarget(ctx, &request, row, sources, takeOpenTarget)
 	if err != nil {
 		return nil, err
 	}
@@ -150,7 +150,7 @@ func (compactor *Compactor) prepareRequest(
 
 // reserveTarget sets the targets and blocks of request. It avoids the nodes that have failed, if enough others remain.
 func (compactor *Compactor) reserveTarget(
-	ctx context.Context, request *pack.Request, row packing.Row, sources sourceVolumes, openTarget int,
+	ctx context.Context, request *pack.Request, row packing.Row, sources sourceVolumes, takeOpenTarget func() int,
 ) (volumemeta.Volume, error) {
 	index, err := pack.PlanRow(request.Members, request.Code.DataSlots, request.ChunkSize)
 	if err != nil {
@@ -162,7 +162,7 @@ func (compactor *Compactor) reserveTarget(
 		ReservationRequest: volumeapi.ReservationRequest{
 			BlockCount: index.Shape.ChunkBlocks, Avoided: compactor.listFailedNodes(), Kind: volumemeta.PackedVolume,
 		},
-		OpenTarget: openTarget, Use: request.SpaceUse, SourceProfile: sources.combineProfiles(),
+		OpenTarget: takeOpenTarget(), Use: request.SpaceUse, SourceProfile: sources.combineProfiles(),
 		MovingEpoch: compactor.Index.Moves.GetMovingEpoch(),
 	}
 	if len(allocation.Avoided) > 0 && !allocator.HasEnoughSpace(compactor.Cluster.GetMap(), request.SpaceUse,
