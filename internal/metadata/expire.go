@@ -284,7 +284,7 @@ func countNewerNoncurrent(
 }
 
 // expireVersions deletes the key of a current version as a client would, and removes any other version. It leaves
-// the versions that Object Lock protects.
+// the versions that Object Lock protects, and to a later pass the delete markers for which the tablet has no space.
 func (pass *lifecyclePass) expireVersions(transaction *tablet.Transaction, rows []table.Row[Object]) error {
 	request := DeleteRequest{Bucket: pass.bucket}
 	for _, row := range rows {
@@ -294,7 +294,7 @@ func (pass *lifecyclePass) expireVersions(transaction *tablet.Transaction, rows 
 		}
 		request.Targets = append(request.Targets, target)
 	}
-	_, err := deleteTargets(transaction, pass.marker, request, pass.now, nil)
+	_, err := deleteTargets(transaction, pass.marker, request, pass.now, transaction.CheckSpace())
 	return err
 }
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/base/clock"
@@ -12,6 +13,7 @@ import (
 	"restripe/internal/metadata/lifecycle"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/table"
+	"restripe/internal/tablet/tablettest"
 )
 
 var (
@@ -260,4 +262,23 @@ func TestLifecycleReachesTheLastKeyDespiteChanges(t *testing.T) {
 	versions := f.listAllVersions()
 	require.Len(t, versions, table.PageSize)
 	require.Empty(t, f.applyLifecycle(3), "another pass applies the new rule to the first keys")
+}
+
+// F1320.
+func TestLifecycleAddsNoMarkerWhileMetadataDisksAreLowOnSpace(t *testing.T) {
+	t.Parallel()
+	fileSystem := &lowSpaceFileSystem{FS: vfs.NewMem()}
+	f := &fixture{t: t, leader: tablettest.StartLeaderOnFileSystem(t, fileSystem), bucket: bucketmeta.BucketID(NewContentID())}
+	require.NoError(t, f.updateMarker(CreateMarker, 0))
+	f.openVolume()
+	configuration := lockedConfiguration
+	configuration.Lifecycle = lifecycle.Rules{expireAfterOneDay, removeAfterOneDay}
+	f.configureBucket(configuration)
+	f.requireVersion("key", Object{ModifiedAt: time.Now()})
+	f.requireVersion("key", Object{ModifiedAt: time.Now()})
+
+	fileSystem.setLowSpace(t, f.leader, true)
+	require.Equal(t, []string{"key"}, f.applyLifecycle(5), "only the noncurrent version is removed")
+	fileSystem.setLowSpace(t, f.leader, false)
+	require.Equal(t, []string{"-key", "key"}, f.applyLifecycle(6))
 }

@@ -54,19 +54,18 @@ func (fileSystem *lowSpaceFileSystem) GetDiskUsage(string) (vfs.DiskUsage, error
 	return vfs.DiskUsage{TotalBytes: totalBytes, AvailBytes: totalBytes}, nil
 }
 
+// setLowSpace returns once leader has sampled the change.
+func (fileSystem *lowSpaceFileSystem) setLowSpace(t *testing.T, leader *tablet.Leader, isLow bool) {
+	fileSystem.isLow.Store(isLow)
+	require.Eventually(t, func() bool { return isLow == (len(leader.ListMembersLowOnSpace()) > 0) }, time.Minute,
+		time.Millisecond)
+}
+
 func TestScanAddsNoMemberRecordWhileMetadataDisksAreLowOnSpace(t *testing.T) {
 	t.Parallel()
 	fileSystem := &lowSpaceFileSystem{FS: vfs.NewMem()}
 	f := &fixture{t: t, leader: tablettest.StartLeaderOnFileSystem(t, fileSystem)}
-	setLowSpace := func(isLow bool) {
-		fileSystem.isLow.Store(isLow)
-		require.Eventually(
-			t,
-			func() bool { return isLow == (len(f.leader.ListMembersLowOnSpace()) > 0) },
-			time.Minute,
-			time.Millisecond,
-		)
-	}
+	setLowSpace := func(isLow bool) { fileSystem.setLowSpace(t, f.leader, isLow) }
 	countMembers := func() int {
 		rows, err := tablet.View(
 			t.Context(),
