@@ -3,7 +3,6 @@ package sweeper
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -48,12 +47,11 @@ func trimCopies(ctx context.Context, client *shardclient.Client, peer topology.P
 
 // classifyCopies returns as orphans the copies whose original has just been verified. The map and the record cannot
 // replace that call: they report a shard as healthy for a while after its file has moved to another node.
-func (selector *OrphanSelector) classifyCopies(ctx context.Context, query OrphanQuery) (reply OrphanReply, err error) {
-	copies, err := tablet.View(ctx, selector.Leader, func(reader tablet.Reader) ([]strayCopy, error) {
-		return listStrayCopies(reader, selector.Cluster.GetMap(), query)
-	})
-	if err != nil || query.KeepsAllCopies {
-		return OrphanReply{KeptCopies: copies}, err
+func (selector *OrphanSelector) classifyCopies(
+	ctx context.Context, query OrphanQuery, copies []strayCopy,
+) (reply OrphanReply, err error) {
+	if query.KeepsAllCopies {
+		return OrphanReply{KeptCopies: copies}, nil
 	}
 	var mutex sync.Mutex
 	ctx, cancel := context.WithTimeout(ctx, copyVerificationTimeout)
@@ -95,32 +93,23 @@ func (selector *OrphanSelector) verifyOriginal(ctx context.Context, candidate st
 	return err
 }
 
-// listStrayCopies returns the files of query that are not quarantined, and whose record names another node.
-func listStrayCopies(reader tablet.Reader, clusterMap *cluster.Map, query OrphanQuery) ([]strayCopy, error) {
-	var copies []strayCopy
-	for index, id := range query.Shards {
-		volume, err := volumemeta.ReadVolume(reader, id.Volume)
-		if errors.Is(err, errkind.NotFound) || clusterMap.Restore.IsQuarantined(id) {
-			continue
-		} else if err != nil {
-			return nil, err
-		}
-		file := shardFile{Shard: id, Node: query.Nodes[index]}
-		originals := slices.DeleteFunc(volume.ListAllShards(), func(entry volumemeta.Shard) bool {
-			return entry.Number != id.Number || entry.Node == file.Node
-		})
-		if len(originals) == 0 || volume.GetShardID(originals[0]) != id {
-			continue
-		}
-		expected, err := volumemeta.ListExpectedRanges(reader, id.Volume, originals)
-		if err != nil {
-			return nil, err
-		}
-		copies = append(copies, strayCopy{
-			File: file, LiveBlocks: expected[0], IsSealed: volume.IsSealed,
-			original:          clusterMap.LocateShard(&volume.Volume, originals[0]),
-			isOriginalHealthy: clusterMap.IsShardHealthy(originals[0]),
-		})
+// appendStrayCopy appends file to copies if the record of its volume names another node.
+func appendStrayCopy(
+	copies []strayCopy, reader tablet.Reader, clusterMap *cluster.Map, volume *volumemeta.Volume, file shardFile,
+) ([]strayCopy, error) {
+	originals := slices.DeleteFunc(volume.ListAllShards(), func(entry volumemeta.Shard) bool {
+		return entry.Number != file.Shard.Number || entry.Node == file.Node
+	})
+	if len(originals) == 0 || volume.GetShardID(originals[0]) != file.Shard {
+		return copies, nil
 	}
-	return copies, nil
+	expected, err := volumemeta.ListExpectedRanges(reader, volume.ID, originals)
+	if err != nil {
+		return nil, err
+	}
+	return append(copies, strayCopy{
+		File: file, LiveBlocks: expected[0], IsSealed: volume.IsSealed,
+		original:          clusterMap.LocateShard(volume, originals[0]),
+		isOriginalHealthy: clusterMap.IsShardHealthy(originals[0]),
+	}), nil
 }

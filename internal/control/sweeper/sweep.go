@@ -262,14 +262,14 @@ func (selector *OrphanSelector) SelectConfirmedOrphans(ctx context.Context, quer
 			return OrphanReply{}, err
 		}
 	}
-	orphans, err := tablet.View(ctx, selector.Leader, func(reader tablet.Reader) ([]shardFile, error) {
-		return selectOrphans(reader, selector.Cluster.GetMap(), query)
+	unlisted, err := tablet.View(ctx, selector.Leader, func(reader tablet.Reader) (unlistedFiles, error) {
+		return selectUnlistedFiles(reader, selector.Cluster.GetMap(), query)
 	})
 	if err != nil {
 		return OrphanReply{}, err
 	}
-	reply, err := selector.classifyCopies(storage.WithRootLineage(ctx, query.RootLineage), query)
-	reply.Orphans = append(reply.Orphans, orphans...)
+	reply, err := selector.classifyCopies(storage.WithRootLineage(ctx, query.RootLineage), query, unlisted.copies)
+	reply.Orphans = append(reply.Orphans, unlisted.orphans...)
 	if err != nil || len(reply.Orphans)+len(reply.KeptCopies) == 0 {
 		return OrphanReply{}, err
 	}
@@ -284,28 +284,46 @@ func (selector *OrphanSelector) SelectConfirmedOrphans(ctx context.Context, quer
 	return reply, nil
 }
 
-// selectOrphans returns the shards that this tablet issued and has since dropped. A shard that it never
-// issued means that the metadata has lost history, so the file may be the only copy and is left alone.
-func selectOrphans(reader tablet.Reader, clusterMap *cluster.Map, query OrphanQuery) ([]shardFile, error) {
+// unlistedFiles are the files that no record lists on their node. The tablet has issued and since dropped the orphans.
+type unlistedFiles struct {
+	orphans []shardFile
+	copies  []strayCopy
+}
+
+// selectUnlistedFiles reads the record of each volume once. A shard that the tablet never issued means that the metadata
+// has lost history, so the file may be the only copy and is left alone.
+func selectUnlistedFiles(reader tablet.Reader, clusterMap *cluster.Map, query OrphanQuery) (unlistedFiles, error) {
+	var unlisted unlistedFiles
 	lastSequence, err := volumemeta.GetLastVolumeSequence(reader)
 	if err != nil {
-		return nil, err
+		return unlisted, err
 	}
-	var orphans []shardFile
+	filesByVolume := map[shard.VolumeID][]shardFile{}
 	for index, id := range query.Shards {
-		volume, err := volumemeta.ReadVolume(reader, id.Volume)
-		isDeleted := errors.Is(err, errkind.NotFound)
-		switch {
-		case err != nil && !isDeleted:
-			return nil, err
-		case clusterMap.Restore.IsQuarantined(id):
-			// This leader has reported a regression after the sweep read its map.
-		case !query.RestoreEpoch.IsLaterThan(id) &&
-			(id.Volume.GetSequence() > lastSequence || !isDeleted && id.Number >= volume.ShardCount):
-			logQuarantine(id)
-		case isDeleted || !volume.HasShard(id.Number):
-			orphans = append(orphans, shardFile{Shard: id, Node: query.Nodes[index]})
+		// This leader may have reported a regression after the sweep read its map.
+		if !clusterMap.Restore.IsQuarantined(id) {
+			filesByVolume[id.Volume] = append(filesByVolume[id.Volume], shardFile{Shard: id, Node: query.Nodes[index]})
 		}
 	}
-	return orphans, nil
+	for volumeID, files := range filesByVolume {
+		volume, err := volumemeta.ReadVolume(reader, volumeID)
+		isDeleted := errors.Is(err, errkind.NotFound)
+		if err != nil && !isDeleted {
+			return unlisted, err
+		}
+		for _, file := range files {
+			switch id := file.Shard; {
+			case !query.RestoreEpoch.IsLaterThan(id) &&
+				(volumeID.GetSequence() > lastSequence || !isDeleted && id.Number >= volume.ShardCount):
+				logQuarantine(id)
+			case isDeleted || !volume.HasShard(id.Number):
+				unlisted.orphans = append(unlisted.orphans, file)
+			default:
+				if unlisted.copies, err = appendStrayCopy(unlisted.copies, reader, clusterMap, &volume.Volume, file); err != nil {
+					return unlisted, err
+				}
+			}
+		}
+	}
+	return unlisted, nil
 }

@@ -10,8 +10,12 @@ import (
 
 	"restripe/internal/base/clock"
 	"restripe/internal/base/topology"
+	"restripe/internal/cluster"
+	"restripe/internal/metadata"
+	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/shard"
 	"restripe/internal/tablet"
+	"restripe/internal/tablet/tablettest"
 )
 
 // Each of 1024 tablets has an orphan on node 1, and a copy on node 2 whose verification takes copyVerificationTimeout.
@@ -59,4 +63,45 @@ func TestUnresponsiveTabletLeavesTimeToDeleteTheConfirmedOrphans(t *testing.T) {
 		require.Less(t, time.Since(search.startedAt), MaxSweepDuration)
 		require.Len(t, search.isOrphan, 1)
 	})
+}
+
+// countingReader counts the calls of Get.
+type countingReader struct {
+	tablet.Reader
+	getCount int
+}
+
+func (reader *countingReader) Get(key []byte) ([]byte, uint64, error) {
+	reader.getCount++
+	return reader.Reader.Get(key)
+}
+
+// F1321.
+func TestQueryReadsEachVolumeRecordOnce(t *testing.T) {
+	leader, settings := tablettest.StartLeader(t), metadata.NewDefaultSettings()
+	volume := volumemeta.Volume{Code: settings.Code, Profile: settings.DefaultProfile}
+	for _, role := range settings.Code.ListRoles(volume.Profile) {
+		volume.Shards = append(volume.Shards,
+			volumemeta.Shard{Number: volume.ShardCount, Role: role, Node: topology.NodeID(volume.ShardCount + 1)})
+		volume.ShardCount++
+	}
+	// The shard with the last number has been dropped.
+	volume.ShardCount++
+	require.NoError(t, tablet.UpdateLocally(t.Context(), leader, "", func(transaction *tablet.Transaction) error {
+		_, err := volumemeta.CreateVolume(transaction, leader.GetID(), 0, &volume, 100)
+		return err
+	}))
+	dropped := shardFile{Shard: shard.ID{Volume: volume.ID, Number: volume.ShardCount - 1}, Node: 1}
+	query := OrphanQuery{Shards: []shard.ID{dropped.Shard}, Nodes: []topology.NodeID{dropped.Node}}
+	for _, entry := range volume.Shards {
+		query.Shards, query.Nodes = append(query.Shards, volume.GetShardID(entry)), append(query.Nodes, entry.Node)
+	}
+	var counter countingReader
+	unlisted, err := tablet.View(t.Context(), leader, func(reader tablet.Reader) (unlistedFiles, error) {
+		counter = countingReader{Reader: reader}
+		return selectUnlistedFiles(&counter, new(cluster.Map), query)
+	})
+	require.NoError(t, err)
+	require.Equal(t, unlistedFiles{orphans: []shardFile{dropped}}, unlisted)
+	require.Equal(t, 3, counter.getCount, "the last sequence, and the version and the record of the volume")
 }
