@@ -69,6 +69,9 @@ func (client *Client) exchangeMessages(
 	if payload != nil && call.key.class == qos.ClassClient {
 		defer call.startProgressChecks()()
 	}
+	if ctx.Value(silenceCheckKey{}) != nil {
+		defer client.startSilenceChecks(call)()
+	}
 	err = call.sendAndReceive(message, payload, receive)
 	if call.hasStaleConnection(err, startedAt) {
 		// The pool hands out its newest connection, so the others are stale too.

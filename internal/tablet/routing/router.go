@@ -183,7 +183,8 @@ func (r *route) callLeader(ctx context.Context, method string, body []byte) ([]b
 	return nil, errkind.Unavailable.Errorf("%s on tablet %d got no answer in %d attempts", method, r.id, maxAttemptCount)
 }
 
-// attemptCall has no timeout. It ends when the probes have found a better target, or no leader.
+// attemptCall has no timeout, because a handler may run for long. It ends when the probes have found a better target or
+// no leader, or when they are answered while its own connection is silent.
 func (r *route) attemptCall(
 	ctx context.Context, destination *target, request wire.CallRequest,
 ) (wire.CallReply, error) {
@@ -197,7 +198,7 @@ func (r *route) attemptCall(
 	defer slowTimer.Stop()
 	sentAt := time.Now()
 	request.CallerClock = wire.ReadWallClock()
-	reply, err := r.sendRequest(ctx, destination.path, request)
+	reply, err := r.sendRequest(rpc.WithSilenceCheck(ctx), destination.path, request)
 	if err == nil {
 		r.noteCallDuration(time.Since(sentAt))
 	}
