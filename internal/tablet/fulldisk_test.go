@@ -17,7 +17,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/base/knownbug"
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/release"
 	"restripe/internal/base/topology"
 	"restripe/internal/rpc"
 	"restripe/internal/rpc/rpctest"
@@ -117,27 +118,14 @@ func TestExhaustedDisksStillElectLeadersAndCommitDeletions(t *testing.T) {
 	}
 }
 
+// K18. The disk gets no further space.
 func TestFullVoterCatchesUpAfterTheTabletHasShrunk(t *testing.T) {
 	skipDiskFillingTest(t)
-	// The full disk holds up to 48 MiB of the tablet, and then has no room for remainingMiB beside them.
-	const capacityMiB, peakMiB = 56, 64
 	for isLeader, remainingMiB := range map[bool]int{false: 0, true: 6} {
 		t.Run(fmt.Sprintf("remainingMiB=%d,isLeader=%t", remainingMiB, isLeader), func(t *testing.T) {
 			c := startCluster(t, 3, 3, HostOptions{Retention: time.Second})
-			full, others := c.waitForCurrentMembers()
-			if !isLeader {
-				full, others[0] = others[0], full
-			}
-			full.capacityBytes.Store(capacityMiB << 20)
-			waitUntil(t, "the host is low on space", full.host.space.isLow.Load)
-			c.storeValues(testTablet, 0, peakMiB, false)
-			c.storeValues(testTablet, remainingMiB, peakMiB, true)
-			c.requireCall(incrementMethod, "key", 1)
-			if remainingMiB > 0 {
-				requireOutdatedReplica(t, full, others[0])
-			}
-			// K18 is open: in some runs, not even the snapshot of an empty tablet is installed without more space.
-			full.capacityBytes.Store(1 << 30)
+			require.NoError(t, c.credentials.AdvanceLevels(release.Levels{Active: release.Level5}))
+			full, others := c.fillVoter(isLeader, remainingMiB)
 			waitForCatchUp(t, full, others[0], testTablet)
 			require.Empty(t, full.host.Failed())
 
@@ -147,16 +135,56 @@ func TestFullVoterCatchesUpAfterTheTabletHasShrunk(t *testing.T) {
 	}
 }
 
-// requireOutdatedReplica returns once two snapshots have not fit on node, which must have kept its replica for its vote.
-func requireOutdatedReplica(t *testing.T, node, other *testNode) {
-	d, expectedIndex := node.host.getDriver(testTablet), other.host.getDriver(testTablet).status.Load().Applied
-	retryTimes := map[*time.Time]bool{nil: true}
-	require.Eventually(t, func() bool {
-		retryTimes[d.snapshotRetryAt.Load()] = true
-		return len(retryTimes) > 2 || d.status.Load().Applied >= expectedIndex
-	}, maxSnapshotRetryDelay+waitTimeout, 10*time.Millisecond)
-	require.Never(t, d.isStopped, time.Second, 10*time.Millisecond)
-	knownbug.ExpectFailure(t, "K18", knownbug.CheckMinimum("applied index", d.status.Load().Applied, expectedIndex))
+// fillVoter leaves a voter behind, whose disk holds up to 48 MiB of the tablet and has no room for remainingMiB beside
+// them.
+func (c *testCluster) fillVoter(isLeader bool, remainingMiB int) (full *testNode, others []*testNode) {
+	const capacityMiB, peakMiB = 56, 64
+	full, others = c.waitForCurrentMembers()
+	if !isLeader {
+		full, others[0] = others[0], full
+	}
+	full.capacityBytes.Store(capacityMiB << 20)
+	waitUntil(c.t, "the host is low on space", full.host.space.isLow.Load)
+	c.storeValues(testTablet, 0, peakMiB, false)
+	waitUntil(c.t, "the disk is full", func() bool { return full.host.CheckDisk().Space == SpaceFull })
+	c.storeValues(testTablet, remainingMiB, peakMiB, true)
+	c.requireCall(incrementMethod, "key", 1)
+	return full, others
+}
+
+func TestOversizedSnapshotDiscardsDataOnlyFromLevel5(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
+	t.Parallel()
+	c := startCluster(t, 3, 3, HostOptions{Retention: time.Second})
+	require.NoError(t, c.credentials.AdvanceLevels(release.Levels{Active: release.Level5 - 1}))
+	leader, followers := c.waitForCurrentMembers()
+	small := followers[0]
+	c.crashNodes(small)
+	c.requireCall(incrementMethod, "key", 1)
+	status := &leader.host.getDriver(testTablet).status
+	appliedIndex := status.Load().Applied
+	waitUntil(t, "the log is truncated", func() bool { return status.Load().TruncatedIndex >= appliedIndex })
+	var fileCount atomic.Int32
+	small.onOperation.Store(new(func(operation errorfs.Op) error {
+		// The first such file has Pebble's options.
+		if operation.Kind == errorfs.OpCreate && strings.HasSuffix(operation.Path, ".dbtmp") && fileCount.Add(1) > 1 {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	c.startNode(small)
+	viewState := func() error { return small.host.ViewStoredState(testTablet, func(Reader, uint64) error { return nil }) }
+	waitUntil(t, "a third snapshot has begun", func() bool { return fileCount.Load() > 3 })
+	require.NoError(t, viewState())
+
+	require.NoError(t, c.credentials.AdvanceLevels(release.Levels{Active: release.Level5}))
+	waitUntil(t, "the data is discarded", func() bool { return errors.Is(viewState(), errkind.Unavailable) })
+	small.onOperation.Store(nil)
+	waitForCatchUp(t, small, leader, testTablet)
+	c.crashNodes(followers[1])
+	c.requireCall(incrementMethod, "key", 2)
 }
 
 func TestSnapshotsReplaceOneReplicaAtATime(t *testing.T) {

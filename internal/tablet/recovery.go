@@ -71,7 +71,7 @@ func (leader *Leader) GetMembership() Membership { return leader.driver.status.L
 // start.
 func (host *Host) ListRecoveredTablets() (ids []ID) {
 	for _, d := range host.listDrivers() {
-		if status := d.status.Load(); status.IsRecovered && status.Membership.Index > 0 && !d.isStopped() {
+		if status := d.status.Load(); status.IsRecovered && status.HasData() && !d.isStopped() {
 			ids = append(ids, d.id)
 		}
 	}

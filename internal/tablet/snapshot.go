@@ -172,7 +172,9 @@ func (host *Host) receiveSnapshot(
 	err = errors.Join(err, host.writeStore(func(store kv.Store) { store.DeleteRange(prefix, prefix.GetEnd()) }))
 	if pebblefs.IsOutOfSpace(err) {
 		err = errkind.NoSpace.Errorf("the snapshot of tablet %d does not fit on the disk: %w", d.id, err)
-		d.handleOversizedSnapshot(time.Since(startedAt))
+		if d.handleOversizedSnapshot(request, time.Since(startedAt)) {
+			obsoletePrefix = getTabletPrefix(d.id)
+		}
 	}
 	finishSnapshot(obsoletePrefix)
 	return err

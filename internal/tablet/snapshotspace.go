@@ -6,6 +6,7 @@ import (
 
 	"restripe/internal/base/clock"
 	"restripe/internal/base/errkind"
+	"restripe/internal/base/release"
 	"restripe/internal/tablet/kv"
 )
 
@@ -58,12 +59,32 @@ func (d *driver) admitSnapshot(ctx context.Context) (finish func(obsoletePrefix 
 }
 
 // handleOversizedSnapshot follows an attempt that has run out of space after duration. The first such failure may be due
-// to garbage or to other snapshots. After the second, the disk counts as full, so that the tablets look for another
-// server. The outdated replica stays, because an election may need its vote.
-func (d *driver) handleOversizedSnapshot(duration time.Duration) {
-	if d.snapshotRetryAt.CompareAndSwap(nil, new(time.Now().Add(minSnapshotRetryDelay))) {
-		return
+// to garbage or to other snapshots. After the second, the replica discards its outdated data. If it has none to discard,
+// the disk counts as full, so that the tablets look for another server.
+func (d *driver) handleOversizedSnapshot(request snapshotRequest, duration time.Duration) (hasDiscardedData bool) {
+	earliestRetryAt := new(time.Now().Add(minSnapshotRetryDelay))
+	if d.snapshotRetryAt.CompareAndSwap(nil, earliestRetryAt) {
+		return false
+	}
+	if d.discardOutdatedData(request) {
+		d.logger.Warn("discarded the outdated data of a replica, because its snapshot does not fit beside it")
+		d.snapshotRetryAt.Store(earliestRetryAt)
+		return true
 	}
 	d.snapshotRetryAt.Store(new(time.Now().Add(min(max(idleFactor*duration, minSnapshotRetryDelay), maxSnapshotRetryDelay))))
 	d.host.space.hasOversizedSnapshot.Store(true)
+	return false
+}
+
+// discardOutdatedData does nothing below release.Level5, because an earlier release would serve the empty generation.
+func (d *driver) discardOutdatedData(request snapshotRequest) bool {
+	if d.host.options.Client.GetCredentials().GetLevels().Active < release.Level5 {
+		return false
+	}
+	var isDiscarded bool
+	err := d.runDurably(func() (err error) {
+		isDiscarded, err = d.replica.DiscardOutdatedData(request.From.ID, request.Header)
+		return err
+	})
+	return err == nil && isDiscarded
 }

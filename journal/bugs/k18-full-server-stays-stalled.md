@@ -1,6 +1,6 @@
 # K18: a metadata server whose disk has filled stays stalled
 
-Partly fixed; see [the end](#the-fix), and [F1090](f1090-deleted-replicas-block-elections.md) for the part that was undone. A model-run test of full disks found it. The tablets go on without up to two full voters. The deletions that would free such a voter's space follow, in its log, the entries that do not fit,
+Fixed at level 5; see [the end](#the-fix-at-level-5), and [F1090](f1090-deleted-replicas-block-elections.md) for a part of [the first fix](#the-fix) that was undone. A model-run test of full disks found it. The tablets go on without up to two full voters. The deletions that would free such a voter's space follow, in its log, the entries that do not fit,
 and Pebble needs space to write a deletion too. `status` reports the server, and it recovers once it has space or an empty `metadata/`.
 
 Such a server also stayed a voter, so its tablets lacked a replica even beside servers with space. The root now moves the replicas of object tablets from a full server to
@@ -49,3 +49,24 @@ The cost is that a deleted replica neither votes nor counts in a cold start unti
 
 `TestFullVoterCatchesUpAfterTheTabletHasShrunk` was rewritten. Its disk had 128 KiB, less than one write-ahead log, and reported no free space, so no admission could pass it.
 It now has 56 MiB and reports them. It covers leaders and a tablet that stays too large for two copies, and requires the voter to catch up and to form a quorum, where it required one sync.
+
+## The fix at level 5
+
+After F1090, a server that had filled up stayed behind for good. Appends stop at 8 MiB of free space, and a snapshot needs 16 MiB beside its own size. Its first write needs 8 MiB, which by reading explains why even the snapshot of an emptied tablet sometimes failed.
+
+F1090 deleted too much. The argument of point 2 covers the data, but elections and recoveries count a replica's vote and its last entry. So the replica now deletes only its data, and records that as generation 2.
+
+| It still | It no longer | Why that loses nothing |
+|---|---|---|
+| Votes, answers polls and confirms reads, with its real log | Leads | Its log lacks a committed entry, so it could not have won |
+| Rejects an append that does not continue its log | Appends or applies entries, or accepts log copies | Its disk was refusing committed entries anyway |
+| Installs a snapshot | Answers a quorum read, or offers its stored map | Its answers were behind a committed entry |
+
+It does so only for a snapshot that it would have installed, from its current leader, and never for a conflicting one.
+A first version dropped every append. A new leader then never learned the replica's position, and sent a snapshot only after its log had expired.
+
+**Tests.** `TestFullVoterCatchesUpAfterTheTabletHasShrunk` no longer adds space before the catch-up, and has no expected failure. It requires that the disk counts as full first, as the test of 275d141b required an `ENOSPC`.
+`TestReplicasWithoutDataVote` is the history of F1090. `TestSimulatedFaultsWithOversizedSnapshots` adds such snapshots to all fault episodes. `TestOversizedSnapshotDiscardsDataOnlyFromLevel5` covers the level.
+
+**Cost.** If all members that have the snapshot's last entry are lost, which is beyond the tolerance, the outdated copy is gone too. A next leader that still has the missing entries must first let them expire, in about 2 minutes.
+Below level 5 the bug stays, because the former release would serve the empty generation.

@@ -124,6 +124,12 @@ func (c *checker) checkStep(node *simulatedNode, output Output) {
 	if node.replica.storage.hasDiverged {
 		c.simulator.failRun("divergence: %s has stopped", node.peer.Address)
 	}
+	if node.replica.storage.hasDiscardedData() {
+		if _, _, err := ReadDataPrefix(node.store, simulatedPrefix); err == nil || node.replica.HasLeadership() {
+			c.simulator.failRun("%s serves although it has discarded its data", node.peer.Address)
+		}
+		return
+	}
 	applied := node.replica.GetStatus().Applied
 	if applied == c.checkedIndexes[node.replica] {
 		return

@@ -21,7 +21,8 @@ func (r *Replica) isFormerMember() bool {
 
 // mayLead reports whether the replica may campaign or keep a leadership.
 func (r *Replica) mayLead() bool {
-	return r.recovery == nil && !r.isFormerMember() && !r.storage.hasDiverged && r.tick >= r.abstentionEndTick
+	return r.recovery == nil && !r.isFormerMember() && !r.storage.hasDiverged && !r.storage.hasDiscardedData() &&
+		r.tick >= r.abstentionEndTick
 }
 
 // stepDownUnlessAllowed ends the leadership or the campaign of a replica that may not lead.

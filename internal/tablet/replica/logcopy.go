@@ -92,7 +92,7 @@ func (r *Replica) routeLogCopy(message Message) {
 func (r *Replica) canAcceptLogCopy() bool {
 	rec := r.recovery
 	isFenced := rec == nil || rec.stage == stageCatchUp && r.term >= rec.minTerm
-	return isFenced && r.leaderID == 0 && r.leaderState == nil && !r.storage.isEmpty()
+	return isFenced && r.leaderID == 0 && r.leaderState == nil && !r.storage.isEmpty() && !r.storage.hasDiscardedData()
 }
 
 // appendLogCopies requires that storage holds all of Raft's state, and preserves that.

@@ -66,7 +66,7 @@ func (r *Replica) isCurrentSnapshot(from topology.NodeID, header SnapshotHeader)
 	return from == r.leaderID && r.ownFenceTerm != 0 && r.ownFenceTerm <= header.LeaderTerm && header.LeaderTerm <= r.term
 }
 
-// InstallSnapshot offers the data that the driver has written under a new, non-zero generation.
+// InstallSnapshot offers the data that the driver has written under a new, odd generation.
 // The replica either switches to that generation or deletes it.
 func (r *Replica) InstallSnapshot(from topology.Peer, header SnapshotHeader, generation uint64) error {
 	if err := r.processReady(); err != nil {
@@ -89,6 +89,26 @@ func (r *Replica) InstallSnapshot(from topology.Peer, header SnapshotHeader, gen
 		r.storage.deleteGeneration(generation)
 	}
 	return err
+}
+
+// DiscardOutdatedData deletes the data to make room for the snapshot of header, and reports whether it did. That
+// requires a snapshot that the replica would install, and that ends beyond its log.
+//
+// The snapshot's last entry is committed without this replica, so a quorum of other members holds all that is deleted,
+// and this log could win no election. The replica keeps its term, vote and log, because elections and recoveries may need
+// its replies. Until it installs a snapshot, it appends no entry, never leads, and serves no data.
+func (r *Replica) DiscardOutdatedData(from topology.NodeID, header SnapshotHeader) (isDiscarded bool, err error) {
+	if err := r.processReady(); err != nil {
+		return false, err
+	}
+	s, last := r.storage, r.storage.getLastID()
+	if s.isEmpty() || s.hasDiscardedData() || s.hasDiverged || r.conflictsWithSnapshot(header) ||
+		!r.isCurrentSnapshot(from, header) || last.Index >= header.Last.Index || last.Term > header.Last.Term {
+		return false, nil
+	}
+	s.deleteGeneration(s.Generation)
+	s.Generation, s.isDirty = discardedGeneration, true
+	return true, nil
 }
 
 func (r *Replica) switchToSnapshot() {

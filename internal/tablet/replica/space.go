@@ -43,8 +43,13 @@ type refusedAppend struct{ commitIndex, tick uint64 }
 // admitAppend reports whether a follower may store the entries of message. One whose disk is exhausted drops them, as a
 // network may, during the pause after an append. One whose disk is critical falls behind. It accepts only entries that
 // stay uncommitted for such a pause, which shows that the quorum needs this follower for a deletion or an election.
+// One that has discarded its data accepts none, because it could not apply them.
 func (r *Replica) admitAppend(message *raftpb.Message) bool {
 	entries, byteCount := message.GetEntries(), 0
+	if len(entries) > 0 && r.storage.hasDiscardedData() {
+		// Raft rejects entries that do not continue the log, from which a new leader learns that it must send a snapshot.
+		return !r.storage.containsEntry(EntryID{Term: message.GetLogTerm(), Index: message.GetIndex()})
+	}
 	for _, entry := range entries {
 		if entry.GetType() == raftpb.EntryNormal {
 			byteCount += len(entry.GetData())

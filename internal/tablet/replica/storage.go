@@ -24,6 +24,10 @@ const (
 	divergedTag  = 'x'
 )
 
+// discardedGeneration is the generation of a replica that has deleted its data: see Replica.DiscardOutdatedData. The first
+// generation is 0, and those of snapshots are odd. It needs release.Level5.
+const discardedGeneration = 2
+
 // entryHeaderSize covers the term and the entry type that precede an entry's data.
 const entryHeaderSize = 9
 
@@ -81,9 +85,13 @@ func IsStored(source kv.Source, prefix kv.Prefix) bool {
 	return source.Get(prefix.AppendTag(recordTag)) != nil
 }
 
-// ReadDataPrefix returns the prefix of the current generation of the replica that is stored under prefix.
+// ReadDataPrefix returns the prefix of the current generation of the replica that is stored under prefix. It fails if
+// the replica has discarded its data.
 func ReadDataPrefix(source kv.Source, prefix kv.Prefix) (dataPrefix kv.Prefix, appliedIndex uint64, err error) {
 	stored, err := codec.Decode[record](source.Get(prefix.AppendTag(recordTag)))
+	if stored.Generation == discardedGeneration {
+		err = errkind.Unavailable.Errorf("the replica has discarded its outdated data, and awaits a snapshot")
+	}
 	return GetDataPrefix(prefix, stored.Generation), stored.Applied, err
 }
 
@@ -196,6 +204,8 @@ func (s *storage) initialize(members []topology.Peer) {
 }
 
 func (s *storage) isEmpty() bool { return s.Truncated.Index == 0 }
+
+func (s *storage) hasDiscardedData() bool { return s.Generation == discardedGeneration }
 
 // readTombstone returns the membership that last removed the replica under prefix, or a zero one.
 func readTombstone(source kv.Source, prefix kv.Prefix) (Membership, error) {
