@@ -5,5 +5,8 @@
 - **Cause,** inferred from the logs. `gc` seals all open volumes, and the tablet audits over 100 at once. Their 1,500 first contacts wake as many processes, which take the cores from the leader and its voters.
   The next leader has no connections either. On separate machines, only the leader's own handshakes would count.
 - **Tried.** With 16 workers for short steps, 26 audits failed and 237 ended, but 5 leaders changed, and `gc` still had not ended after 110 s. It would also slow the start of every wave, so it was not kept.
-- **Not tried.** A limit on a process's concurrent first contacts.
-- **Test.** None. The case needs 30 GiB.
+- **Also tried.** 330 storage nodes on one core show it in 4 GiB. Idle, they take half of that core. In 100 s of `gc` there were 42 changes of leaders, 12 of them in the root, which runs no audit, and the storage nodes took 60% of the core.
+  With at most 4 concurrent first contacts per process there were 23 changes, but `gc` did not end either, and 267 steps failed instead of 74. It was not kept.
+- **Likely cause,** not measured. Whenever the nodes wake together, a leader gets the same share of the core as each of them, and looks paused to its idle followers. Their own ticks are on time, so they do not stretch their timeouts.
+- **Not tried.** An election timeout that grows with recent elections. It would delay the failover after repeated faults. The 14 elections of the [site's run](../time-breakdown.md) are not traced.
+- **Test.** `f1156_collection_on_one_core.py` in `test/openbugs` is expected to fail.
