@@ -21,6 +21,11 @@ const (
 	maxPause = 100 * time.Millisecond
 	// maxPromotion is how much earlier a request may be served because it continues another.
 	maxPromotion = 500 * time.Millisecond
+	// maxShortDelay is how long a short request stays in its position after its deadline. A leader's step waits for it with
+	// a timeout, and the retry would join the end of the queue again.
+	maxShortDelay = 5 * time.Second
+	// maxSampleBytes is the size of the sample that a retirement reads from a shard.
+	maxSampleBytes = 2 * shard.BlockSize
 	// clientIdleTimeout is how long after its last operation a client counts as present.
 	clientIdleTimeout = 10 * time.Second
 )
@@ -42,6 +47,12 @@ type request struct {
 	changedAt time.Time
 	// grant receives sliceBytes.
 	grant chan int64
+}
+
+// isShort reports whether the request is an operation on file metadata, or may be a sample.
+func (queued *request) isShort() bool {
+	return queued.class == qos.ClassControl ||
+		queued.class == qos.ClassConversion && queued.transfer.Ranges.CountBlocks()*shard.BlockSize <= maxSampleBytes
 }
 
 // diskQueue lets background I/O use the part of a window that clients leave free. The window follows the disk: it grows
@@ -159,6 +170,24 @@ func (queue *diskQueue) finishSlice(running *request, share float64) {
 	}
 	if running.remainingBytes == 0 {
 		queue.removeRequest(running)
+	}
+	if !running.isShort() {
+		queue.promoteOverdueRequest(now)
+	}
+}
+
+// promoteOverdueRequest moves the first short request that has exceeded maxShortDelay to the front. One call follows each
+// slice of another request, so those keep half of the slices.
+func (queue *diskQueue) promoteOverdueRequest(now time.Time) {
+	for index, overdue := range queue.requests {
+		if now.Sub(overdue.deadline) < maxShortDelay {
+			return
+		}
+		if !overdue.isRunning && overdue.isShort() {
+			overdue.deadline = queue.requests[0].deadline
+			queue.requests = slices.Insert(slices.Delete(queue.requests, index, index+1), 0, overdue)
+			return
+		}
 	}
 }
 

@@ -277,3 +277,52 @@ func TestAdjacentTransfersRunInTheOrderOfTheDisk(t *testing.T) {
 		}
 	})
 }
+
+// F1096: the disk has 5 operations a second, so its queue takes over 2 minutes, and a leader waits for 1.
+func TestShortRequestsAndTransfersShareAVerySlowDisk(t *testing.T) {
+	const sliceDuration, transferCount, shortCount = 200 * time.Millisecond, 280, 40
+	synctest.Test(t, func(t *testing.T) {
+		capped := newCappedScheduler()
+		ctx, cancel := context.WithTimeout(t.Context(), measureTime)
+		defer cancel()
+		var transferSliceCount, shortSliceCount, timeoutCount atomic.Int64
+		newSliceFunc := func(sliceCount *atomic.Int64) scheduler.SliceFunc {
+			return func(_, _ int64) error {
+				time.Sleep(sliceDuration)
+				sliceCount.Add(1)
+				return nil
+			}
+		}
+		var callers sync.WaitGroup
+		for range transferCount {
+			callers.Go(func() {
+				for ctx.Err() == nil {
+					_ = capped.RunTransfer(qos.WithClass(ctx, qos.ClassRepair), newTransfer(true, 1<<20),
+						newSliceFunc(&transferSliceCount))
+				}
+			})
+		}
+		synctest.Wait()
+		runSlice := newSliceFunc(&shortSliceCount)
+		for index := range shortCount {
+			callers.Go(func() {
+				for ctx.Err() == nil {
+					callCtx, cancelCall := context.WithTimeout(qos.WithClass(ctx, qos.ClassConversion), time.Minute)
+					var err error
+					if index%2 == 0 {
+						err = capped.RunOperation(callCtx, func() error { return runSlice(0, 0) })
+					} else {
+						err = capped.RunTransfer(callCtx, newTransfer(true, 2*shard.BlockSize), runSlice)
+					}
+					cancelCall()
+					if err != nil && ctx.Err() == nil {
+						timeoutCount.Add(1)
+					}
+				}
+			})
+		}
+		callers.Wait()
+		require.Zero(t, timeoutCount.Load())
+		require.GreaterOrEqual(t, transferSliceCount.Load(), shortSliceCount.Load())
+	})
+}
