@@ -25,6 +25,8 @@ const (
 	retryInterval = 500 * time.Millisecond
 	// answerTimeout gives up a job whose node the leader cannot reach, although the node counts as up.
 	answerTimeout = time.Minute
+	// firstStallTimeout is how long a build may report no progress before other builders take over its queued jobs.
+	firstStallTimeout = time.Minute
 	// cancelTimeout bounds how long an operation that ends waits for the last progress of its jobs.
 	cancelTimeout = time.Second
 )
@@ -89,6 +91,9 @@ type Driver struct {
 	disconnected []topology.NodeID
 	// interrupted holds the batches that go back to the nodes that have their inputs.
 	interrupted []interruptedBatch
+	// advancedAt is the start of the driver, its latest progress or the latest stall. stallCount counts the stalls.
+	advancedAt time.Time
+	stallCount int
 }
 
 type interruptedBatch struct {
@@ -106,7 +111,7 @@ type trackedJob struct {
 	command   Command
 	isHalving bool
 	// hasInputs marks an interrupted batch on the node that keeps its inputs. Another node would read them again, so no
-	// idle node takes it over.
+	// idle node takes it over before a stall.
 	hasInputs bool
 }
 
@@ -114,6 +119,7 @@ type trackedJob struct {
 func NewDriver(ctx context.Context, nodes Nodes, plan Plan) *Driver {
 	d := &Driver{nodes: nodes, plan: plan, events: make(chan func()), built: plan.Built, builtRows: shard.RowSet{}, unlisted: slices.Clone(plan.FormerBuilders)}
 	d.ctx, d.endCalls = context.WithCancel(ctx)
+	d.advancedAt = time.Now()
 	for _, node := range plan.FormerBuilders {
 		d.calls.Go(func() { d.adoptJobs(node) })
 	}
@@ -274,6 +280,9 @@ func (d *Driver) recordProgress(node topology.NodeID, status Status, rows shard.
 		return
 	}
 	added := shard.NewRanges(status.StartBlock, status.NextBlock-status.StartBlock).SubtractRanges(d.built)
+	if len(added) > 0 {
+		d.advancedAt = time.Now()
+	}
 	d.built = d.built.AddRanges(added)
 	d.undecodableBlocks = d.undecodableBlocks.AddRanges(status.UndecodableBlocks.IntersectRanges(added))
 	for usedSlots, ranges := range rows {
@@ -364,7 +373,27 @@ func (d *Driver) scheduleJobs() {
 	if slices.ContainsFunc(d.jobs, func(job *trackedJob) bool { return d.isDown(job.node) }) {
 		d.scheduleJobs()
 	}
+	d.offerStalledJobs()
 	d.halveJobs()
+}
+
+// offerStalledJobs counts a builder without a job as idle for each job of a build that has stalled. Otherwise only the end
+// of a job makes one idle, and the last jobs would wait for their nodes without a bound. The timeout doubles with each
+// stall, because a job that moves joins the end of another queue, and all queues may be long.
+func (d *Driver) offerStalledJobs() {
+	if time.Since(d.advancedAt) < firstStallTimeout<<d.stallCount {
+		return
+	}
+	d.advancedAt, d.stallCount = time.Now(), d.stallCount+1
+	for _, job := range d.jobs {
+		job.hasInputs = false
+	}
+	for _, node := range d.policy.Builders {
+		hasJob := slices.ContainsFunc(d.jobs, func(job *trackedJob) bool { return job.node == node })
+		if len(d.idle) < len(d.jobs) && !hasJob && !slices.Contains(d.idle, node) {
+			d.idle = append(d.idle, node)
+		}
+	}
 }
 
 func (d *Driver) listUnassignedSpans() shard.Ranges {

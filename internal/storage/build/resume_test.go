@@ -30,3 +30,29 @@ func TestInterruptedBatchWaitsForTheBusyNodeWithItsInputs(t *testing.T) {
 		}
 	})
 }
+
+// L24: no builder has finished a job of this driver, and the node with the last batch never has room for it.
+func TestStalledJobMovesToABuilderWithoutAJob(t *testing.T) {
+	for name, hasInputs := range map[string]bool{"new batch": false, "interrupted batch": true} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, 9, time.Second, func(t *testing.T, c *testCluster) {
+				plan := newPlan(1, qos.ClassConversion, batchBlocks)
+				if hasInputs {
+					driver := c.startDriver(t, plan, 0)
+					runDriver(driver, 500*time.Millisecond)
+					driver.CancelJobs()
+					driver.Close()
+					plan.FormerBuilders = c.builders
+				}
+				for range 100 {
+					defer c.nodes[1].TrackTransfer(qos.ClassConversion)()
+				}
+				driver := c.startDriver(t, plan, 0)
+				runDriver(driver, 50*time.Second)
+				require.Empty(t, driver.GetBuiltSpans())
+				runDriver(driver, 30*time.Second)
+				c.requireBuilt(t, driver, plan)
+			})
+		})
+	}
+}
