@@ -23,7 +23,7 @@ func startCohortCluster(t *testing.T) (*testCluster, []workload.Object) {
 	objects := cluster.putObjectsInBothCohorts(8, 3*mebibyte)
 	// A write creates a shared volume while each cohort has a slow node.
 	if cluster.getStatus().LogicalBytesShared > 0 {
-		cluster.runAdminCommand("rebalance", "--wait")
+		cluster.runAdminCommand("node", "rebalance", "--wait")
 	}
 	cluster.runAdminCommand("convert", "--to", "12+3", "--cohort", "c1", "--wait")
 	return cluster, objects

@@ -27,6 +27,7 @@ func TestFaultsDuringConversionsLoseNoData(t *testing.T) {
 		run := startFaultRun(t, basis)
 		run.startProxies()
 		traffics := run.startTraffic(workload.TrafficOptions{HasVersionedKeys: true})
+		defer run.investigateFailure(traffics)
 		readers := run.startSlowReaders()
 		// The number of kinds is odd, so a long run combines each kind with both directions.
 		kinds := append(slices.Clone(nodeFaultKinds), mixedFault, partitionFault, linkFault)
@@ -80,6 +81,7 @@ func TestKillingAllNodesDuringConversionsLosesNoData(t *testing.T) {
 	runForEachBasis(t, func(t *testing.T, basis erasure.Basis) {
 		run := startFaultRun(t, basis)
 		traffics := run.startTraffic(workload.TrafficOptions{HasVersionedKeys: true})
+		defer run.investigateFailure(traffics)
 		nodes := run.readManifest().Nodes
 		for index, target := range run.profiles {
 			profile := target.String()
@@ -137,6 +139,7 @@ func TestFaultsDuringTransfersLoseNoData(t *testing.T) {
 	run := newFaultRun(cluster, erasure.Nested, sizes)
 	shuffler := rangestest.StartShuffler(t, cluster.newClusterClient(), *faultSeed)
 	traffics := run.startTraffic(workload.TrafficOptions{HasVersionedKeys: true})
+	defer run.investigateFailure(traffics)
 	for round, kind := range []faultKind{killFault, pauseFault, killFault} {
 		expectedCount := shuffler.CountTransfers() + minTransfersPerRound
 		// Every third index selects the leaders.

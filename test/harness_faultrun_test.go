@@ -1,6 +1,8 @@
 package test
 
 import (
+	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -8,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -116,6 +119,41 @@ func startFaultCluster(t *testing.T, flags ...string) *testCluster {
 		assert.NoError(t, os.CopyFS(outputDirectory, os.DirFS(filepath.Join(cluster.directory, "logs"))))
 	})
 	return cluster
+}
+
+// investigateFailure must be deferred. After a failure, such as a stall, it saves the status, stacks and logs of the
+// cluster in a directory that outlasts the test, and then verifies the objects and the histories of traffics.
+func (run *faultRun) investigateFailure(traffics []*workload.Traffic) {
+	if !run.t.Failed() {
+		return
+	}
+	outputDirectory, err := os.MkdirTemp("", "restripe-fault-run-")
+	require.NoError(run.t, err)
+	commands := map[string][]string{"status.json": {"status", "--json"}, "wave.json": {"convert", "status", "--json"}}
+	for _, node := range run.readManifest().Nodes {
+		commands[node.Name+"-goroutines.pprof"] = []string{"profile", node.Name, "--kind", "goroutine"}
+	}
+	var captures sync.WaitGroup
+	for fileName, arguments := range commands {
+		command := run.newAdminCommand(append(arguments, "--timeout", "10s")...)
+		captures.Go(func() {
+			// The file of a node that is down has the error instead.
+			output, _ := command.CombinedOutput()
+			assert.NoError(run.t, os.WriteFile(filepath.Join(outputDirectory, fileName), output, 0o600))
+		})
+	}
+	captures.Wait()
+	assert.NoError(run.t, os.CopyFS(outputDirectory, os.DirFS(filepath.Join(run.directory, "logs"))))
+	run.logEvent("the status, stacks and logs are in %s", outputDirectory)
+
+	ctx, cancel := context.WithTimeout(run.t.Context(), commandTimeout)
+	defer cancel()
+	err = run.client.VerifyObjects(ctx, run.objects)
+	for _, traffic := range traffics {
+		err = errors.Join(err, traffic.VerifyHistory(ctx))
+	}
+	require.NoError(run.t, err, "verification after the failure")
+	run.logEvent("all objects and histories are intact after the failure")
 }
 
 func (cluster *testCluster) newGatewayClient(endpoints ...string) *workload.Client {

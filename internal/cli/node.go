@@ -216,7 +216,7 @@ func newRebalanceCommand() *cobra.Command {
 		Use:   "rebalance",
 		Short: "Return shared volumes to their cohort, and move shards until its nodes are equally full",
 	}
-	cohorts := command.Flags().StringSlice("cohort", nil, "`name` of a cohort to rebalance (default all)")
+	cohorts := command.Flags().StringSlice("cohort", nil, "`name` of a cohort to rebalance, or to stop (default all)")
 	isDryRun := command.Flags().Bool("dry-run", false, "show the moves that remain, and change nothing")
 	shouldWait := command.Flags().Bool("wait", false, "return when it has finished")
 	shouldStop := command.Flags().Bool("stop", false, "stop the rebalance; the command without this flag resumes it")
@@ -224,12 +224,12 @@ func newRebalanceCommand() *cobra.Command {
 	isJSON := addJSONFlag(command.Flags())
 	return setAdminAction(command, rebalanceTimeout, func(ctx context.Context, client *admin.Client) (err error) {
 		if *shouldStop {
-			err = client.StopRebalance(ctx)
+			err = client.StopRebalance(ctx, *cohorts)
 		} else if !*isDryRun {
 			err = client.StartRebalance(ctx, *cohorts)
 		}
 		if err == nil && *shouldWait {
-			err = client.WaitForRebalance(ctx, display.NewPendingPrinter(command.ErrOrStderr()))
+			err = client.WaitForRebalance(ctx, *cohorts, display.NewPendingPrinter(command.ErrOrStderr()))
 		}
 		if err != nil {
 			return err

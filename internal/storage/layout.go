@@ -3,6 +3,7 @@ package storage
 import (
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 
@@ -24,6 +25,8 @@ type BuildLayout struct {
 	SkipsUndecodableBlocks bool `cbor:",omitempty"`
 	// FillsHoles means that the targets are committed shards.
 	FillsHoles bool `cbor:",omitempty"`
+	// Cohorts is build.Job.Cohorts, and is sent only there.
+	Cohorts []string `cbor:"-"`
 }
 
 // ComputeDigest ignores which nodes are down if the job waits for them. Any other job is replaced, because it may be
@@ -34,7 +37,7 @@ func (layout BuildLayout) ComputeDigest() uint64 {
 		locations[index].IsDown = locations[index].IsDown && !layout.WaitsForSources
 		locations[index].Generation = 0
 	}
-	return xxh3.Hash(codec.Encode(locations))
+	return xxh3.Hash(append(codec.Encode(locations), strings.Join(layout.Cohorts, "\x00")...))
 }
 
 // A node is a builder although it needs a further transfer for up to 1/excessRowDivisor of the blocks, as a source does

@@ -1,4 +1,4 @@
-# F534: the last volume of a split made no progress for over three minutes (open)
+# F534: the last volume of a split made no progress for over three minutes (candidates removed, cause unconfirmed)
 
 - **Found by** the 30-minute fault run on 40a74f1d, in round 69 of the `nested` basis. The `separate` run passed its 91 rounds. The machine's load average was about 170.
 - **What happened.** A second into a split, two nodes were killed and returned with empty disks, and a third with an old one. The first two led tablets, and had just begun conversions.
@@ -9,7 +9,6 @@
   - A batch waits for a source or target that was replaced. It would have failed after `progressTimeout`, 5 minutes, which is just after the test gave up.
   - A job waits in the queue of a node whose load has not fallen. A queued job has no timeout, and one that holds an interrupted batch's inputs is not given to another node.
 - **Changes since the last passing run,** 6d15f5d, that touch this path: shared turns of the budget (cb89b953), tokens of storage nodes (cfdc9a1e), and the limiter's decay (d5af4f64). Reading the first and the last found no wait without an end.
-- **Next.** Keep the directory, and the goroutines of all nodes, when that wait fails.
 - **Not reproduced** in 49 further rounds with only empty-disk and mixed faults, on four clusters. No round waited for 45 s.
 
 ## A shorter stall, with logs
@@ -28,4 +27,19 @@ A model-run test with 18 storage nodes, kills and pauses, constant deletions and
 
 - **Against the earlier candidates.** Both volumes ran other steps during the stall, so no worker waited for one batch throughout. Commits so soon after the election, with two storage nodes dead, suggest that both builds were complete or nearly so. That fits neither a stuck job nor one at the pacer's floor.
 - **A new candidate, by reading.** `Decide` ranks `Punch` above `Build` and `Commit`. A punch stops the jobs, and runs in another pool, so each change between the two needs a pass of the scheduler and a turn of the control budget, after which the step is decided again. If the volume has newly freed rows by then, the worker ends without a step. Under constant deletions and a slow budget that can repeat, and logs nothing. The silent retry of a conflict in `runWorker` is not ruled out.
-- **Next.** Split one volume whose objects are deleted several times a second, with the control budget at its minimum rate, and count its steps by action. The order was not changed without that evidence.
+
+## The candidates (with L24)
+
+| Candidate | Result | Test |
+|---|---|---|
+| Punches starve a conversion | Confirmed. When each punch freed another row, a split ended only after all 52 objects of its volume were deleted. Now it ends after 9 to 13 | `TestSplitFinishesUnderConstantDeletions`, `TestConstantDeletionsStarveNeitherAConversionNorItsPunches` |
+| The last job waits in a queue without a bound | Confirmed in the driver's simulation, with and without an interrupted batch's inputs. Only the end of a job made a builder idle | `TestStalledJobMovesToABuilderWithoutAJob` |
+| A node's `NotFound` or `Conflict` is repeated at once, and never logged | Confirmed by reading. It is now a failure, with a backoff, a log line and a reason in `status` | `TestRefusalOfAStorageNodeIsAFailure` |
+| A batch waits 5 minutes for a replaced node | Not confirmed. The repair's Abort cancels the jobs, and a Wait does after 10 s. Nothing was changed | `TestSplitGoesOnAfterASourceAndATargetReturnEmpty` |
+
+- **Punches.** After one that has left no earlier freed row, the volume's next step is decided as if it had none. That lapses if the next pass has no worker for the step, so a punch never waits for a full pool.
+  Ranking the other steps above `Punch` would have made it wait for hours in a wave.
+- **Jobs.** After a minute without progress, builders without a job take over the queued ones. The timeout doubles with each stall. Letting a loaded node always start one batch was rejected, because it builds on the bottleneck.
+- **Cost.** A second punch waits for one other step, which for a build is about 5 s and its running batches. A batch that moves with its inputs reads them again.
+- **The fault run** now saves the status, the stacks and the logs of all nodes after any failure, and then verifies its objects and histories.
+- **Unknown.** Which of these, if any, caused the first stall. The shorter one fits the first.

@@ -2,18 +2,25 @@ package crash
 
 import (
 	"fmt"
+	"maps"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/admin/waveadmin"
 	"restripe/internal/control/reporting"
+	"restripe/internal/devtools/workload"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata/volumemeta"
+	"restripe/internal/shard"
 	"restripe/internal/storage/shardstore/memfs"
 )
 
@@ -216,4 +223,149 @@ func (c *testCluster) hasIntactShard(volume *volumemeta.Volume, expected volumem
 	return c.getVolume(volume.ID).ContainsShard(func(entry volumemeta.Shard) bool {
 		return entry.Number == expected.Number && entry.Damage == volumemeta.Intact
 	})
+}
+
+// F816: the waiting client polls only after later waves have started.
+func TestWaitForAWaveReportsItsOwnEnd(t *testing.T) {
+	c := startCluster(t, newClusterOptions(erasure.Nested, narrowProfile))
+	c.putObjects("objects/", []int64{rowSize})
+	finished := c.startConversion(wideProfile)
+	c.waitUntilConversionFinished()
+	// No further wave can finish, because each volume has a shard on this node.
+	c.stopNodes(c.storageNodes[0])
+	cancelled := c.startConversion(narrowProfile)
+	require.NoError(t, c.admin.CancelConversion(c.ctx))
+	superseded := c.startConversion(narrowProfile)
+	c.startConversion(erasure.Profile{DataCount: 4, ParityCount: 3})
+
+	report, err := c.admin.WaitForConversion(c.ctx, finished, nil)
+	require.NoError(t, err)
+	require.Equal(t, finished.WaveID, report.WaveID)
+	require.Equal(t, waveadmin.ConversionFinished, report.State)
+	_, err = c.admin.WaitForConversion(c.ctx, cancelled, nil)
+	require.ErrorContains(t, err, "the conversion was cancelled")
+	_, err = c.admin.WaitForConversion(c.ctx, superseded, nil)
+	require.ErrorContains(t, err, "wave 4 has superseded")
+}
+
+// F817
+func TestMinimumOfAPausedSplitKeepsTheDeletedRowsThatItHasBuilt(t *testing.T) {
+	options := newClusterOptions(erasure.Nested, wideProfile)
+	options.settings.ConversionCap = 0.0002
+	c := startCluster(t, options)
+	objects := c.putObjects("objects/", slices.Repeat([]int64{rowSize}, 120))
+	started := c.startConversion(narrowProfile)
+	c.waitForConversionTraffic()
+	require.NoError(t, c.admin.PauseConversion(c.ctx))
+	var built []workload.Object
+	for id, volumeObjects := range c.groupObjectsByVolume(objects) {
+		if operation := c.getVolume(id).Operation; operation != nil {
+			// The first object keeps the volume from being deleted.
+			built = append(built, slices.DeleteFunc(volumeObjects[1:], func(object workload.Object) bool {
+				_, block := c.locateFirstRow(object)
+				return len(shard.NewRanges(block, chunkSize/shard.BlockSize).SubtractRanges(operation.ListBuiltSpans())) > 0
+			})...)
+		}
+	}
+	require.NotEmpty(t, built)
+	require.NoError(t, c.s3.DeleteObjects(c.ctx, built))
+	require.NoError(t, c.admin.FreeGarbage(c.ctx, false))
+	require.Eventually(t, func() bool {
+		report, err := c.admin.GetConversion(c.ctx)
+		return err == nil && report.LogicalBytes == started.LogicalBytes-sumSizes(built) && report.Minimum == started.Minimum
+	}, testTimeout/4, pollInterval)
+
+	c.removeConversionCap()
+	require.NoError(t, c.admin.ResumeConversion(c.ctx))
+	finished, err := c.admin.WaitForConversion(c.ctx, started, nil)
+	require.NoError(t, err)
+	require.Equal(t, started.Minimum, finished.Minimum, "no row counts twice")
+}
+
+// F534: each punch frees another row, so the volume has freed rows at every decision.
+func TestSplitFinishesUnderConstantDeletions(t *testing.T) {
+	options := newClusterOptions(erasure.Nested, wideProfile)
+	options.settings.GarbageDelay = 0
+	c := startCluster(t, options)
+	groups := c.groupObjectsByVolume(c.putObjects("objects/", slices.Repeat([]int64{rowSize}, 200)))
+	require.NoError(t, c.admin.FreeGarbage(c.ctx, true))
+	objects := slices.MaxFunc(slices.Collect(maps.Values(groups)), func(a, b []workload.Object) int { return len(a) - len(b) })
+	volume, _ := c.locateFirstRow(objects[0])
+	var deletedCount atomic.Int64
+	deleteNextObject := func() {
+		if index := int(deletedCount.Add(1)); index < len(objects) {
+			assert.NoError(t, c.s3.DeleteObjects(c.ctx, objects[index:index+1]))
+			assert.NoError(t, c.admin.FreeGarbage(c.ctx, false))
+			time.Sleep(300 * time.Millisecond)
+		}
+	}
+	var mutex sync.Mutex
+	isDeleting := true
+	c.listSlotNodes(volume, 0)[0].shardDisk.SetInjector(func(operation memfs.Operation, path string) error {
+		if operation == memfs.OperationPunch && isShardFileOfVolume(path, volume) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			if isDeleting {
+				deleteNextObject()
+			}
+		}
+		return nil
+	})
+	deleteNextObject()
+	_, err := c.admin.WaitForConversion(c.ctx, c.startConversion(narrowProfile), nil)
+	mutex.Lock()
+	isDeleting = false
+	mutex.Unlock()
+	require.NoError(t, err)
+	t.Logf("%d of %d objects were deleted", deletedCount.Load(), len(objects))
+	require.Less(t, int(deletedCount.Load()), len(objects), "the split has waited for the end of the deletions")
+	require.NoError(t, c.s3.VerifyObjects(c.ctx, objects[deletedCount.Load()+1:]))
+}
+
+// L24: a batch that kept waiting for the replaced node would outlast testTimeout.
+func TestSplitGoesOnAfterASourceAndATargetReturnEmpty(t *testing.T) {
+	options := newClusterOptions(erasure.Nested, wideProfile)
+	options.settings.ConversionCap = 0.0002
+	c := startCluster(t, options)
+	objects := c.putObjects("objects/", slices.Repeat([]int64{rowSize}, 120))
+	volume, _ := c.locateFirstRow(objects[0])
+	started := c.startConversion(narrowProfile)
+	c.waitForConversionTraffic()
+	replaced := c.listSlotNodes(volume, 0, 12)
+	c.stopNodes(replaced...)
+	require.Positive(t, c.getStatus().LogicalBytesByProfile[wideProfile.String()], "the split must be running")
+	for _, node := range replaced {
+		node.metadataDisk, node.shardDisk = vfs.NewCrashableMem(), memfs.New()
+		require.NoError(t, node.formatDisk())
+	}
+	c.startNodes(replaced...)
+	c.removeConversionCap()
+	c.finishConversion(started, narrowProfile)
+	require.NoError(t, c.s3.VerifyObjects(c.ctx, objects))
+}
+
+func (c *testCluster) waitForConversionTraffic() {
+	c.t.Helper()
+	c.waitUntil("the wave has sent bytes", func() string {
+		report, err := c.admin.GetConversion(c.ctx)
+		if err == nil && report.Measured.NetworkBytes > 0 {
+			return ""
+		}
+		return fmt.Sprintf("%+v, error %v", report, err)
+	})
+}
+
+func (c *testCluster) removeConversionCap() {
+	c.t.Helper()
+	c.settings.ConversionCap = 1
+	require.NoError(c.t, c.admin.UpdateSettings(c.ctx, c.settings))
+}
+
+func (c *testCluster) groupObjectsByVolume(objects []workload.Object) map[shard.VolumeID][]workload.Object {
+	groups := map[shard.VolumeID][]workload.Object{}
+	for _, object := range objects {
+		volume, _ := c.locateFirstRow(object)
+		groups[volume.ID] = append(groups[volume.ID], object)
+	}
+	return groups
 }

@@ -251,6 +251,6 @@ func (w *largeWave) runCommands(ctx context.Context) {
 		if err := client.StartRebalance(ctx, cohorts); err != nil {
 			return err
 		}
-		return client.WaitForRebalance(ctx, ignoreProgress)
+		return client.WaitForRebalance(ctx, cohorts, ignoreProgress)
 	})
 }

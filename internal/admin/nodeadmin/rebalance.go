@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"restripe/internal/admin/adminconn"
 	"restripe/internal/admin/describe"
@@ -43,7 +45,7 @@ func (client *Client) PlanRebalance(ctx context.Context, cohorts []string) (*Reb
 	if err := clusterMap.ValidateCohorts(cohorts); err != nil {
 		return nil, err
 	}
-	if len(cohorts) == 0 {
+	if len(cohorts) == 0 && clusterMap.Rebalance.IsRunning() {
 		cohorts = clusterMap.Rebalance.Cohorts
 	}
 	usage, err := reporting.CollectNodeUsage(ctx, client.Cluster, clusterMap)
@@ -65,21 +67,23 @@ func (client *Client) PlanRebalance(ctx context.Context, cohorts []string) (*Reb
 	return report, err
 }
 
-// StartRebalance starts or resumes a rebalance of cohorts, or of all if that is empty.
+// StartRebalance starts or resumes a rebalance of cohorts, or of all if that is empty. They join one that is running.
 func (client *Client) StartRebalance(ctx context.Context, cohorts []string) error {
 	_, err := adminconn.CallRoot(ctx, client.Conn, coordinator.SetRebalance,
 		coordinator.RebalanceRequest{IsRunning: true, Cohorts: cohorts})
 	return err
 }
 
-// StopRebalance discards the copies in progress. What has moved stays where it is.
-func (client *Client) StopRebalance(ctx context.Context) error {
-	_, err := adminconn.CallRoot(ctx, client.Conn, coordinator.SetRebalance, coordinator.RebalanceRequest{})
+// StopRebalance discards the copies in progress in cohorts, or in all if that is empty. What has moved stays where it is.
+func (client *Client) StopRebalance(ctx context.Context, cohorts []string) error {
+	_, err := adminconn.CallRoot(ctx, client.Conn, coordinator.SetRebalance,
+		coordinator.RebalanceRequest{Cohorts: cohorts})
 	return err
 }
 
-// WaitForRebalance returns once the rebalance has finished, and fails if it is stopped or blocked.
-func (client *Client) WaitForRebalance(ctx context.Context, onProgress func(pending string)) error {
+// WaitForRebalance returns once the rebalance of cohorts, or of all if that is empty, has finished, and fails if it is
+// stopped or blocked.
+func (client *Client) WaitForRebalance(ctx context.Context, cohorts []string, onProgress func(pending string)) error {
 	var blockage adminconn.BlockageTimer
 	return client.WaitUntil(ctx, func() (string, error) {
 		clusterMap, err := client.Cluster.SyncMap(ctx)
@@ -89,7 +93,13 @@ func (client *Client) WaitForRebalance(ctx context.Context, onProgress func(pend
 		if clusterMap.Rebalance.IsStopped {
 			return "", errkind.Conflict.Errorf("the rebalance has been stopped")
 		}
-		if !clusterMap.Rebalance.IsRunning() {
+		if len(cohorts) == 0 {
+			cohorts = slices.Sorted(maps.Keys(clusterMap.CountCohortNodes()))
+		}
+		if !clusterMap.Rebalance.IsRunning() || !slices.ContainsFunc(cohorts, clusterMap.Rebalance.HasCohort) {
+			if unselected := slices.DeleteFunc(slices.Clone(cohorts), clusterMap.Rebalance.HasCohort); len(unselected) > 0 {
+				return "", client.checkCohortsEven(ctx, unselected)
+			}
 			return "", nil
 		}
 		progress, err := adminconn.CallRoot(ctx, client.Conn, coordinator.GetRebalanceProgress, metadata.Empty{})
@@ -103,6 +113,19 @@ func (client *Client) WaitForRebalance(ctx context.Context, onProgress func(pend
 		onProgress(pending)
 		return pending, nil
 	})
+}
+
+// checkCohortsEven fails if moves remain in cohorts, which the latest rebalance lacks. The map does not record whether
+// their own was stopped, or had finished before that of other cohorts began.
+func (client *Client) checkCohortsEven(ctx context.Context, cohorts []string) error {
+	plan, err := client.PlanRebalance(ctx, cohorts)
+	if err != nil {
+		return err
+	}
+	if plan.Planned.VolumeCount > 0 {
+		return errkind.Conflict.Errorf("the rebalance of cohort %s has been stopped", describe.JoinNames(cohorts))
+	}
+	return nil
 }
 
 func describeRebalance(clusterMap *cluster.Map, backlog reporting.Backlog) string {

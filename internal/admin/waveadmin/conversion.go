@@ -152,22 +152,46 @@ func (client *Client) GetConversion(ctx context.Context) (*ConversionReport, err
 	return newReport(progress, client.Cluster.Router.GetClock().GetTime()), nil
 }
 
+// followWave returns the progress of the first wave from waveID on that is the latest, has ended by itself, or has
+// finished cohorts. Any other wave has passed its cohorts to the next.
+func (client *Client) followWave(ctx context.Context, waveID uint64, cohorts []string) (wave.Progress, error) {
+	latest, err := adminconn.CallRoot(ctx, client.Conn, wave.GetProgress, metadata.Empty{})
+	if err != nil || latest.Wave.ID <= waveID {
+		return latest, err
+	}
+	waves, err := adminconn.CallRoot(ctx, client.Conn, wave.List, wave.MaxListedCount)
+	if err != nil {
+		return latest, err
+	}
+	for _, progress := range waves {
+		if progress.Wave.ID < waveID {
+			break
+		}
+		isUnfinished := func(cohort string) bool { return !slices.Contains(progress.FinishedCohorts, cohort) }
+		if progress.Wave.ID >= latest.Wave.ID || !progress.Wave.IsActive() || !slices.ContainsFunc(cohorts, isUnfinished) {
+			latest = progress
+		}
+	}
+	return latest, nil
+}
+
 // WaitForConversion waits until the requested cohorts of started have their profile and the old parity is deleted. It
 // follows a later wave that keeps those targets. The last report is returned even with an error.
 func (client *Client) WaitForConversion(
 	ctx context.Context, started *ConversionReport, onProgress func(*ConversionReport),
 ) (*ConversionReport, error) {
-	report := started
+	report, waveID := started, started.WaveID
 	var blockage adminconn.BlockageTimer
 	cohorts := started.requestedCohorts
 	if len(cohorts) == 0 {
 		cohorts = slices.Collect(maps.Keys(started.Targets))
 	}
 	err := client.WaitUntil(ctx, func() (string, error) {
-		progress, err := adminconn.CallRoot(ctx, client.Conn, wave.GetProgress, metadata.Empty{})
+		progress, err := client.followWave(ctx, waveID, cohorts)
 		if err != nil {
 			return "", err
 		}
+		waveID = progress.Wave.ID
 		for _, cohort := range cohorts {
 			target, isSelected := progress.Wave.Targets[cohort]
 			if !isSelected && progress.Wave.ID == started.WaveID {
@@ -238,7 +262,7 @@ func (client *Client) ResumeConversion(ctx context.Context, cohorts ...string) e
 }
 
 // CancelConversion takes cohorts out of the active wave, or ends it if there are none. Converted volumes stay
-// converted, and new ones get the earlier profile.
+// converted, and new ones get the earlier profile. A pause stays.
 func (client *Client) CancelConversion(ctx context.Context, cohorts ...string) error {
 	return client.setWaveState(ctx, cluster.WaveCancelled, cohorts)
 }

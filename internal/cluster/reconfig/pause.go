@@ -69,13 +69,12 @@ func SetWaveState(current *cluster.Map, state cluster.WaveState, cohorts ...stri
 }
 
 // cancelCohorts takes cohorts, or all cohorts if that is empty, out of the active wave. It restores their previous
-// policy for new volumes, and converts nothing back. It ends their pause, so that committed conversions delete their
-// old parity.
+// policy for new volumes, and converts nothing back. It keeps their pause, and so the old parity that the pause holds.
 func cancelCohorts(current *cluster.Map, cohorts []string) {
 	if len(cohorts) == 0 {
 		cohorts = slices.Collect(maps.Keys(current.Wave.Targets))
 	}
-	pause := planPause(current, cohorts, false)
+	pause := current.GetPause()
 	policies, targets, previous := clonePolicies(&current.Config), maps.Clone(current.Wave.Targets), maps.Clone(
 		current.Wave.Previous)
 	for _, cohort := range cohorts {

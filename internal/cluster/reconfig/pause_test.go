@@ -56,6 +56,7 @@ func TestCancellationOfOneCohortKeepsTheOthers(t *testing.T) {
 	require.ErrorIs(t, SetWaveState(clusterMap, cluster.WaveCancelled, ""), errkind.Invalid)
 	require.NoError(t, SetWaveState(clusterMap, cluster.WaveCancelled, "old"))
 	require.Equal(t, cluster.WaveCancelled, clusterMap.Wave.State)
+	require.Equal(t, []string{"old"}, clusterMap.ListPausedCohorts(), "a cancellation ends no pause")
 }
 
 func TestAutomaticRequestCannotEndPause(t *testing.T) {

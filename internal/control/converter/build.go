@@ -126,11 +126,6 @@ func (current *volumeBuild) newPlan() build.Plan {
 			Class: operation.Class, Span: current.span, Rows: current.rows, MaxBatchBlocks: storage.MaxPieceBlocks,
 		},
 	}
-	for _, entry := range current.state.Shards {
-		if cohort := current.environment.Map.Nodes[entry.Node].Cohort; !slices.Contains(plan.Cohorts, cohort) {
-			plan.Cohorts = append(plan.Cohorts, cohort)
-		}
-	}
 	plan.BatchBlocks, plan.BatchCount = workload.SizeOperationBatches(current.environment.Map, operation)
 	if !current.followsBegin || operation.BuildNumber != 0 {
 		for _, entry := range current.state.ListAllShards() {
@@ -142,7 +137,7 @@ func (current *volumeBuild) newPlan() build.Plan {
 	return plan
 }
 
-// updateLayout plans again only if a source or target has changed.
+// updateLayout plans again only if a source, target or cohort has changed.
 func (current *volumeBuild) updateLayout() (err error) {
 	volume, clusterMap := &current.state.Volume, current.environment.Map
 	layout := storage.BuildLayout{Sources: clusterMap.LocateSources(volume), Reencode: volume.Operation.Reencode}
@@ -151,11 +146,14 @@ func (current *volumeBuild) updateLayout() (err error) {
 	for _, entry := range volume.ListBuildTargets() {
 		layout.Targets = append(layout.Targets, clusterMap.LocateShard(volume, entry))
 	}
+	if volume.Operation.Class == qos.ClassConversion {
+		layout.Cohorts = clusterMap.ListPausableCohorts(volume)
+	}
 	upNodes, excluded := layout.ListUpNodes(), current.listExcludedSources()
 	layout.Sources = markSourcesUp(layout.Sources, excluded)
 	previous := current.layout.Load()
 	if previous != nil && slices.Equal(previous.Sources, layout.Sources) &&
-		slices.Equal(previous.Targets, layout.Targets) {
+		slices.Equal(previous.Targets, layout.Targets) && slices.Equal(previous.Cohorts, layout.Cohorts) {
 		return nil
 	}
 	current.layout.Store(&layout)

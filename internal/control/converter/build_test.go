@@ -77,12 +77,11 @@ func TestAbortCancelsTheJobsOfAnEarlierLeader(t *testing.T) {
 
 	earlierTerm := c.Leader.GetFirstTerm() - 1
 	nodes := c.Storage.NewJobNodes(earlierTerm, func() storage.BuildLayout {
-		return storage.BuildLayout{Sources: clusterMap.LocateSources(&volume)}
+		return storage.BuildLayout{Sources: clusterMap.LocateSources(&volume), Cohorts: []string{"paused"}}
 	})
 	id, span := build.JobID{Key: build.Key{Volume: volume.ID, ShardNumber: 1}}, shard.Range{Count: 1}
 	job := build.Job{
 		Class: qos.ClassConversion, Span: span, Rows: shard.RowSet{1: {span}}, BatchBlocks: 1,
-		Cohorts: []string{"paused"},
 	}
 	statuses := make(chan build.Status, 1)
 	go func() {
@@ -188,4 +187,25 @@ func TestRepairsBeginWithDifferentBuilders(t *testing.T) {
 		firstBuilders[current.builders[0]] = true
 	}
 	require.Greater(t, len(firstBuilders), state.Code.DataSlots/2)
+}
+
+// F773: a node replaces a job whose digest differs from that of a poll.
+func TestJobsFollowTheCohortsWhosePauseHoldsTheirVolume(t *testing.T) {
+	state, environment := controltest.NewCappedSplit(t)
+	steps := controltest.RunStepsUntil(t, state, environment, planner.Begin)
+	state.Volume = *steps[len(steps)-1].Next
+	current := &volumeBuild{stepRunner: &stepRunner{state: state, environment: environment}}
+	require.NoError(t, current.updateLayout())
+	before := current.layout.Load()
+	require.Equal(t, []string{"0"}, before.Cohorts)
+
+	delta := cluster.Delta{Version: environment.Map.Version + 1}
+	for _, node := range environment.Map.Nodes {
+		node.Cohort = "new"
+		delta.Nodes = append(delta.Nodes, node)
+	}
+	current.environment.Map = environment.Map.ApplyDelta(delta)
+	require.NoError(t, current.updateLayout())
+	require.Equal(t, []string{"new"}, current.layout.Load().Cohorts)
+	require.NotEqual(t, before.ComputeDigest(), current.layout.Load().ComputeDigest())
 }

@@ -128,7 +128,7 @@ func (converter *Converter) runWorker(ctx context.Context, id shard.VolumeID, ru
 		stepStartedAt = time.Now()
 		more, idleTime, err = converter.runNextStep(ctx, id, running)
 	}
-	if errors.Is(err, errkind.NotFound) || errors.Is(err, errkind.Conflict) || errors.Is(err, context.Canceled) {
+	if isStaleDecision(err) {
 		err = nil
 	}
 	// The backoff precedes the worker's removal, so no pass finds the volume with neither.
@@ -143,6 +143,13 @@ func (converter *Converter) runWorker(ctx context.Context, id shard.VolumeID, ru
 	if isPassDue {
 		converter.Index.RequestPass()
 	}
+}
+
+// isStaleDecision reports whether err only means that the record or the map has changed since the step was decided. The
+// answer of a storage node never does, because the next step would get it again.
+func isStaleDecision(err error) bool {
+	return errors.Is(err, context.Canceled) ||
+		!volumeindex.IsStorageError(err) && (errors.Is(err, errkind.NotFound) || errors.Is(err, errkind.Conflict))
 }
 
 // readVolumeState asks no quorum. Only a former leader can find a stale state, and each step commits or confirms a read
@@ -168,9 +175,9 @@ func (converter *Converter) runNextStep(
 		return false, 0, err
 	}
 	environment := converter.Index.GetVolumeEnvironment(id)
+	state = running.selectState(state, environment)
 	step, pool, mayHaveJobs := converter.workers.decideStep(&state, environment)
-	if step.Action == planner.Wait || pool != running.workerPool && pool != (workerPool{}) ||
-		converter.workers.mustYield(step) {
+	if step.Action == planner.Wait || !running.acceptsPool(pool) || converter.workers.mustYield(step) {
 		return false, 0, nil
 	}
 	if getTurnSize(step.Action) > turn {
@@ -190,6 +197,7 @@ func (converter *Converter) runNextStep(
 		}
 	}
 	err = runner.runStep(ctx, stepCtx)
+	running.defersPunch = err == nil && runner.hasPunchedAllRows
 	if err == nil && !isCollection(step) {
 		converter.Index.RecordProgress(id, step.Action)
 	}

@@ -45,13 +45,17 @@ type stepRunner struct {
 	followsBegin bool
 	// mayHaveJobs is true if jobs of the volume may be running when the step begins.
 	mayHaveJobs bool
+	// hasPunchedAllRows is set by a Punch step whose batch had all rows that were freed at its start.
+	hasPunchedAllRows bool
 }
 
 // stepResult is what a step leaves to be committed. A step that has failed may still have learned something.
 type stepResult struct {
 	next        *volumemeta.Volume
 	punchedRows []shard.Range
-	err         error
+	// freedCosts are those of the rows that a conversion has built, and that next no longer counts because they are freed.
+	freedCosts volumemeta.ConversionTotals
+	err        error
 }
 
 // runStep does the step's I/O under stepCtx, then swaps the record, and only then deletes the files that
@@ -85,7 +89,7 @@ func (runner *stepRunner) runStep(ctx, stepCtx context.Context) error {
 		if !hasChanged {
 			return nil
 		}
-		if err := runner.recordConversion(transaction, result.next); err != nil {
+		if err := runner.recordConversion(transaction, result); err != nil {
 			return err
 		}
 		fencing.RecordReplacedDataShards(transaction, &runner.state, result.next)
@@ -111,8 +115,11 @@ func (runner *stepRunner) runStep(ctx, stepCtx context.Context) error {
 	return result.err
 }
 
-func (runner *stepRunner) recordConversion(transaction *tablet.Transaction, next *volumemeta.Volume) error {
-	state := &runner.state
+func (runner *stepRunner) recordConversion(transaction *tablet.Transaction, result stepResult) error {
+	state, next := &runner.state, result.next
+	if result.freedCosts != (volumemeta.ConversionTotals{}) {
+		return volumemeta.RecordConversion(transaction, runner.environment.Map.Wave.ID, result.freedCosts)
+	}
 	if state.Operation == nil || state.Operation.Profile == state.Profile ||
 		next != nil && next.Profile == state.Profile {
 		return nil
@@ -294,7 +301,19 @@ func (runner *stepRunner) punchFreedRows(ctx context.Context) stepResult {
 		}
 		return runner.Storage.PunchRanges(ctx, location, ranges)
 	})
-	return stepResult{next: planner.ApplyPunch(&runner.state.Volume, findings), punchedRows: rows, err: err}
+	result := stepResult{next: planner.ApplyPunch(&runner.state.Volume, findings), punchedRows: rows, err: err}
+	runner.hasPunchedAllRows = len(rows) < punchBatchRows
+	// The wave has measured the bytes of the freed rows that it had built, so its minimum has to include them.
+	if conversion := result.next.GetConversion(); runner.hasPunchedAllRows && conversion != nil &&
+		len(conversion.BuiltBlocks) > 0 {
+		live, err := runner.listLiveRows(ctx, 0, math.MaxInt64)
+		if err != nil {
+			result.err = errors.Join(result.err, err)
+			return result
+		}
+		result.freedCosts = result.next.RemoveFreedBuiltBlocks(live.Rows)
+	}
+	return result
 }
 
 // deleteShards leaves the files that it cannot delete to FinishDeletions. That includes the quarantined ones, because

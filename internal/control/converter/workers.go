@@ -27,6 +27,8 @@ type workerTable struct {
 	// stoppedBuilds holds the volumes with an unfinished build whose jobs this leader has stopped, and has submitted
 	// none since.
 	stoppedBuilds map[shard.VolumeID]bool
+	// deferredPunches holds the volumes whose worker has ended since the latest pass, with a punch as its last step.
+	deferredPunches map[shard.VolumeID]bool
 	// vacancies holds the pools that the latest pass has left full, with volumes waiting.
 	vacancies map[workerPool]*poolVacancies
 }
@@ -45,6 +47,7 @@ func newWorkerTable(shares *workload.Shares, backoffs *volumeindex.BackoffTable)
 	return &workerTable{
 		shares: shares, backoffs: backoffs,
 		running: map[shard.VolumeID]*worker{}, stoppedBuilds: map[shard.VolumeID]bool{},
+		deferredPunches: map[shard.VolumeID]bool{},
 	}
 }
 
@@ -65,7 +68,11 @@ func (workers *workerTable) beginStep(
 func (workers *workerTable) removeWorker(id shard.VolumeID) (isPassDue bool) {
 	workers.mutex.Lock()
 	defer workers.mutex.Unlock()
-	vacancies := workers.vacancies[workers.running[id].workerPool]
+	ended := workers.running[id]
+	if ended.defersPunch && ended.step.Action == planner.Punch {
+		workers.deferredPunches[id] = true
+	}
+	vacancies := workers.vacancies[ended.workerPool]
 	delete(workers.running, id)
 	if vacancies == nil {
 		return true
@@ -115,6 +122,9 @@ type worker struct {
 	startedAt time.Time
 	// requiredTurn precedes the next decision. It belongs to the worker's goroutine.
 	requiredTurn turnSize
+	// defersPunch means that the volume's latest step has punched all its freed rows; see deferPunch. It belongs to the
+	// worker's goroutine too.
+	defersPunch bool
 	// isSalvaging means that the worker began to repair a volume that may have undecodable blocks. Finding those takes
 	// long.
 	isSalvaging bool
@@ -125,6 +135,19 @@ type worker struct {
 	decidedIn  *cluster.Map
 	// checkedIn is the latest map for which interruptStaleSteps has examined the step.
 	checkedIn *cluster.Map
+}
+
+// acceptsPool reports whether the worker may run a step of pool.
+func (running *worker) acceptsPool(pool workerPool) bool {
+	return pool == running.workerPool || pool == workerPool{}
+}
+
+// selectState returns the state from which the worker decides its next step.
+func (running *worker) selectState(state volumemeta.VolumeState, environment planner.Environment) volumemeta.VolumeState {
+	if running.defersPunch {
+		return deferPunch(state, environment)
+	}
+	return state
 }
 
 // interruptStaleSteps cancels the steps that may be waiting for a node that has gone down. A build follows the map
@@ -153,6 +176,19 @@ func (workers *workerTable) interruptStaleSteps(environment planner.Environment)
 			running.cancelStep()
 		}
 	}
+}
+
+// deferPunch hides the freed rows of state, as if they had been freed just after it was read, if the volume then has
+// another step. A punch outranks most steps, so rows that are freed faster than turns arrive would otherwise starve those.
+// It applies to one step after each punch, and only if the next pass has a worker for that, so no punch starves either.
+func deferPunch(state volumemeta.VolumeState, environment planner.Environment) volumemeta.VolumeState {
+	if !state.HasFreedRows {
+		return state
+	}
+	state.HasFreedRows = false
+	step := planner.Decide(state, environment)
+	state.HasFreedRows = step.Action == planner.Wait || step.IsPeriodic
+	return state
 }
 
 // decideWorkerStep is planner.Decide for a volume that has a worker.
@@ -200,7 +236,7 @@ func (workers *workerTable) countWorkers(class qos.Class) (workerCount int) {
 	return workerCount
 }
 
-// CountConvertingVolumes returns, by cohort, the number of volumes with a conversion step in flight.
+// CountConvertingVolumes returns, by cohort, the number of volumes with a conversion step in flight that a pause stops.
 func (workers *workerTable) countConvertingVolumes(view *volumeindex.View, clusterMap *cluster.Map) map[string]int {
 	workers.mutex.Lock()
 	defer workers.mutex.Unlock()
@@ -210,11 +246,7 @@ func (workers *workerTable) countConvertingVolumes(view *volumeindex.View, clust
 		if running.class != qos.ClassConversion || entry == nil {
 			continue
 		}
-		cohorts := map[string]bool{}
-		for _, node := range entry.State.ListSlotNodes() {
-			cohorts[clusterMap.Nodes[node].Cohort] = true
-		}
-		for cohort := range cohorts {
+		for _, cohort := range clusterMap.ListPausableCohorts(&entry.State.Volume) {
 			volumeCounts[cohort]++
 		}
 	}
@@ -266,13 +298,7 @@ func (workers *workerTable) addWorkers(view *volumeindex.View, startWorker func(
 		classLimits[class] = workers.shares.GetClassLimit(clusterMap, qos.Class(class))
 	}
 	for _, entry := range runnable {
-		step := entry.Step
-		if entry.AwaitsScrub() && canStartScrub(workerCounts, clusterMap) {
-			environment := view.Environment
-			environment.FailedActions = workers.backoffs.GetFailure(entry.State.ID).ListYieldingActions()
-			step = planner.PreferRequestedScrub(entry.State, environment, step)
-		}
-		step, pool := workers.selectStepLocked(&entry.State, step, clusterMap)
+		step, pool := workers.selectEntryStepLocked(entry, view.Environment, workerCounts)
 		if step.Action == planner.Wait {
 			continue
 		}
@@ -296,7 +322,10 @@ func (workers *workerTable) addWorkers(view *volumeindex.View, startWorker func(
 		if !workers.backoffs.IsDue(id, clusterMap, class) {
 			continue
 		}
-		started := &worker{workerPool: pool, startedAt: time.Now(), requiredTurn: getTurnSize(step.Action)}
+		started := &worker{
+			workerPool: pool, startedAt: time.Now(), requiredTurn: getTurnSize(step.Action),
+			defersPunch: workers.deferredPunches[id],
+		}
 		started.isSalvaging = pool == workerPool{class: qos.ClassRepair} &&
 			(entry.GetFaultTolerance() < 0 || step.Action == planner.Decode)
 		if started.isSalvaging {
@@ -310,6 +339,27 @@ func (workers *workerTable) addWorkers(view *volumeindex.View, startWorker func(
 		workerCounts[pool]++
 		startWorker(id, started)
 	}
+	clear(workers.deferredPunches)
+}
+
+// selectEntryStepLocked returns the first step of a worker for entry, and its pool.
+func (workers *workerTable) selectEntryStepLocked(
+	entry *volumeindex.Entry, environment planner.Environment, workerCounts map[workerPool]int,
+) (planner.Step, workerPool) {
+	state, step := &entry.State, entry.Step
+	defersPunch := step.Action == planner.Punch && workers.deferredPunches[state.ID]
+	prefersScrub := entry.AwaitsScrub() && canStartScrub(workerCounts, environment.Map)
+	if defersPunch || prefersScrub {
+		environment.FailedActions = workers.backoffs.GetFailure(state.ID).ListYieldingActions()
+	}
+	if defersPunch {
+		state = new(deferPunch(*state, environment))
+		step = planner.Decide(*state, environment)
+	}
+	if prefersScrub {
+		step = planner.PreferRequestedScrub(*state, environment, step)
+	}
+	return workers.selectStepLocked(state, step, environment.Map)
 }
 
 func (workers *workerTable) recordBacklogs(runnable []*volumeindex.Entry, clusterMap *cluster.Map) {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/base/errkind"
 	"restripe/internal/base/qos"
 	"restripe/internal/cluster"
 	"restripe/internal/control/controltest"
@@ -249,4 +250,70 @@ func TestPassesOfAWaveDoNotGrowWithItsVolumes(t *testing.T) {
 	require.Equal(t, 20, countPasses(1024, keepNode))
 	require.Equal(t, 10, countPasses(2304, keepNode))
 	require.Equal(t, 100, countPasses(1024, func(node *cluster.Node) { node.State = cluster.NodeLost }), "in a repair")
+}
+
+// F534: a row is freed before each decision.
+func TestConstantDeletionsStarveNeitherAConversionNorItsPunches(t *testing.T) {
+	state, environment := controltest.NewCappedSplit(t)
+	state.Volume, state.HasFreedRows = *planner.Decide(state, environment).Next, true
+	environment.Map.Settings.TabletCount = 1
+	workers := newTestWorkers()
+	var actions []planner.Action
+	for passCount := 0; passCount < 20 && !slices.Contains(actions, planner.Commit); passCount++ {
+		view := volumeindex.NewView(t.Context(), controltest.NewBudget())
+		view.Entries[state.ID] = &volumeindex.Entry{State: state}
+		view.UpdateDecisions(environment, nil)
+		var running *worker
+		workers.addWorkers(view, func(_ shard.VolumeID, added *worker) { running = added })
+		require.NotNil(t, running)
+		for len(actions) < 20 && !slices.Contains(actions, planner.Commit) {
+			decided := running.selectState(state, environment)
+			step, pool, _ := workers.decideStep(&decided, environment)
+			if !running.acceptsPool(pool) {
+				break
+			}
+			workers.beginStep(running, decided, step, environment.Map, nil)
+			running.defersPunch, actions = step.Action == planner.Punch, append(actions, step.Action)
+			if step.Action == planner.Build {
+				progress := volumemeta.BuildProgress{IsComplete: !isCollection(step)}
+				state.Volume = *planner.ApplyBuild(&state.Volume, nil, progress)
+				workers.recordStoppedBuild(state.ID)
+			} else if step.Next != nil {
+				state.Volume = *step.Next
+			}
+		}
+		workers.removeWorker(state.ID)
+	}
+	require.Equal(t, []planner.Action{
+		planner.Punch, planner.Begin, planner.Build, planner.Punch, planner.Build, planner.Punch, planner.Commit,
+	}, actions, "the first Build only collects jobs")
+}
+
+func TestPunchIsNotDeferredForAStepWithoutAWorker(t *testing.T) {
+	state, environment := controltest.NewCappedSplit(t)
+	state.Volume, state.HasFreedRows = *planner.Decide(state, environment).Next, true
+	environment.Map.Settings.TabletCount = 1
+	view, workers := volumeindex.NewView(t.Context(), controltest.NewBudget()), newTestWorkers()
+	view.Entries[state.ID] = &volumeindex.Entry{State: state}
+	view.UpdateDecisions(environment, nil)
+	for index := range workload.GetEqualWorkerLimit(environment.Map, qos.ClassConversion) {
+		workers.running[state.ID+1+shard.VolumeID(index)] = &worker{
+			workerPool: workerPool{class: qos.ClassConversion}, startedAt: time.Now(),
+		}
+	}
+	workers.deferredPunches[state.ID] = true
+	for range 2 {
+		workers.addWorkers(view, func(shard.VolumeID, *worker) {})
+	}
+	require.Contains(t, workers.running, state.ID)
+	require.True(t, workers.running[state.ID].isPunch)
+}
+
+// F534: such a step was repeated at once, without a log or a reason in the status.
+func TestRefusalOfAStorageNodeIsAFailure(t *testing.T) {
+	for _, kind := range []errkind.Kind{errkind.NotFound, errkind.Conflict} {
+		require.True(t, isStaleDecision(kind.Errorf("the record has changed")))
+		require.False(t, isStaleDecision(volumeindex.MarkStorageError(kind.Errorf("the node refuses"))))
+	}
+	require.True(t, isStaleDecision(volumeindex.MarkStorageError(context.Canceled)))
 }

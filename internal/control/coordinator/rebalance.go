@@ -3,6 +3,8 @@ package coordinator
 import (
 	"cmp"
 	"context"
+	"maps"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -26,7 +28,7 @@ const (
 	rebalanceCheckInterval = 500 * time.Millisecond
 )
 
-// SetRebalance starts a rebalance, or stops it and discards the copies in progress.
+// SetRebalance starts the rebalance of some cohorts, or stops it and discards their copies in progress.
 const SetRebalance tablet.Method[RebalanceRequest, metadata.Empty] = "coordinator.SetRebalance"
 
 // GetRebalanceProgress returns the result of this leader's latest pass, or the zero value.
@@ -53,7 +55,7 @@ func (r *rebalancer) getRebalanceProgress(context.Context, metadata.Empty) (Reba
 	return *cmp.Or(r.progress.Load(), &RebalanceProgress{}), nil
 }
 
-// RebalanceRequest replaces any rebalance that is running.
+// RebalanceRequest adds cohorts to the rebalance that is running, or removes them from it.
 type RebalanceRequest struct {
 	IsRunning bool
 	// Cohorts is empty to select all of them.
@@ -62,12 +64,40 @@ type RebalanceRequest struct {
 
 func setRebalance(editor mapstore.Editor, request RebalanceRequest) error {
 	next := editor.Config
-	next.Rebalance = (cluster.Rebalance{IsStopped: true})
 	if request.IsRunning {
-		next.Rebalance = cluster.Rebalance{StartedAt: editor.Transaction.GetTime(), Cohorts: request.Cohorts}
+		next.Rebalance = addRebalanceCohorts(next.Rebalance, request.Cohorts, editor.Transaction.GetTime())
+	} else {
+		next.Rebalance = removeRebalanceCohorts(editor.Map, request.Cohorts)
 	}
 	editor.PutConfig(next)
 	return editor.ValidateCohorts(request.Cohorts)
+}
+
+// addRebalanceCohorts takes an empty cohorts for all of them.
+func addRebalanceCohorts(current cluster.Rebalance, cohorts []string, now time.Time) cluster.Rebalance {
+	switch {
+	case !current.IsRunning() || len(cohorts) == 0:
+	case len(current.Cohorts) == 0:
+		cohorts = nil
+	default:
+		cohorts = slices.Compact(slices.Sorted(slices.Values(slices.Concat(current.Cohorts, cohorts))))
+	}
+	return cluster.Rebalance{StartedAt: now, Cohorts: cohorts}
+}
+
+// removeRebalanceCohorts takes an empty cohorts for all of them.
+func removeRebalanceCohorts(clusterMap *cluster.Map, cohorts []string) cluster.Rebalance {
+	next := clusterMap.Rebalance
+	if !next.IsRunning() {
+		return next
+	}
+	next.Cohorts = slices.DeleteFunc(slices.Sorted(maps.Keys(clusterMap.CountCohortNodes())), func(cohort string) bool {
+		return !clusterMap.Rebalance.HasCohort(cohort) || len(cohorts) == 0 || slices.Contains(cohorts, cohort)
+	})
+	if len(next.Cohorts) == 0 {
+		return cluster.Rebalance{IsStopped: true}
+	}
+	return next
 }
 
 // advanceRebalance begins further moves, and ends the rebalance once none is in progress and none would help. Each
@@ -96,7 +126,7 @@ func (r *rebalancer) advanceRebalance(ctx context.Context, clusterMap *cluster.M
 	}
 	return r.root.EditMap(ctx, func(editor mapstore.Editor) error {
 		if next := editor.Config; next.Rebalance.StartedAt.Equal(rebalance.StartedAt) {
-			next.Rebalance = cluster.Rebalance{}
+			next.Rebalance.StartedAt = time.Time{}
 			editor.PutConfig(next)
 		}
 		return nil

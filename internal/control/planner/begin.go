@@ -11,8 +11,9 @@ import (
 )
 
 func beginOperation(view *volumeView, class qos.Class, profile erasure.Profile, slots []placement.Node) Step {
+	_, isInWave := view.Map.GetWaveProfile(&view.Volume)
 	return recordOperation(view, &volumemeta.Operation{Class: class, Profile: profile,
-		Reencode: class == qos.ClassConversion && view.Map.Wave.Reencode}, slots)
+		Reencode: class == qos.ClassConversion && view.Map.Wave.Reencode && view.Map.Wave.IsActive() && isInWave}, slots)
 }
 
 // recordOperation records the intent to store the operation's profile on slots. It keeps the shards that already fit,

@@ -83,7 +83,9 @@ func beginMove(view *volumeView, purpose volumemeta.MovePurpose, slots []placeme
 
 // isMoveObsolete is true once the request for a move is withdrawn, or one of its targets has left service.
 func isMoveObsolete(view *volumeView, operation *volumemeta.Operation) bool {
-	isRequested := view.Map.Rebalance.IsRunning()
+	isRequested := view.Map.Rebalance.IsRunning() && !slices.ContainsFunc(operation.Pending, func(entry volumemeta.Shard) bool {
+		return !view.Map.Rebalance.HasCohort(view.Map.Nodes[entry.Node].Cohort)
+	})
 	if operation.Move == volumemeta.DrainMove {
 		isRequested = slices.ContainsFunc(view.Shards, func(entry volumemeta.Shard) bool {
 			return view.isDraining(entry) && !slices.Contains(operation.Kept, entry.Number)

@@ -95,11 +95,12 @@ func TestDrainIsBlockedWithTheReason(t *testing.T) {
 	} {
 		m := newMoveModel(t, wideProfile, 15, 5)
 		prepare(m)
-		// The pause prevents the conversion to a profile that fits the other nodes.
-		m.changeConfig(func(next *cluster.Config) { next.Pause.IsDefault = true })
+		m.record.IsSealed = true
+		m.runUntil(planner.Wait)
 		m.getSlotNode(0).intent = drainIntent
 		m.syncMaps(cluster.NodeDown)
-		step := m.runUntil(planner.Wait)
+		// A conversion to a profile that fits the other nodes would otherwise come first.
+		step := planner.DecideWithoutConversion(m.readVolumeState(), m.getEnvironment())
 		require.True(t, step.IsBlocked)
 		require.ErrorContains(t, step.Err, expectedReason)
 	}

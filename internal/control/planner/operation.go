@@ -108,19 +108,21 @@ func decideDiscard(view *volumeView) Step {
 	return Step{Action: Abort, Next: &next}
 }
 
-// replaceLostTargets follows the beginning of any other operation than a conversion. It moves each lost target of the
-// suspended conversion to the node on which a repair rebuilds its slot. The repair reads every input of that target in
-// any case, so it builds the target too, and what the conversion has built on the other nodes stays valid.
+// replaceLostTargets follows the beginning of any other operation than a conversion. It moves each target of the
+// suspended conversion that is lost, or whose slot moves, to the new node of its slot. The operation builds that target
+// too, so what the conversion has built on the other nodes stays valid. A repair reads its inputs in any case.
 func replaceLostTargets(view *volumeView, next *volumemeta.Volume, slots []placement.Node) {
 	if next.Suspended == nil {
 		return
 	}
+	nodes := view.ListSlotNodes()
 	for index, entry := range next.Suspended.Pending {
-		if entry.Replacement != volumemeta.UnbuiltReplacement &&
+		slot := view.Code.GetSlot(entry.Role)
+		isMoved := slot < min(len(slots), len(nodes)) && nodes[slot] == entry.Node && slots[slot].ID != uint64(entry.Node)
+		if entry.Replacement != volumemeta.UnbuiltReplacement && !isMoved &&
 			!view.Map.Nodes[entry.Node].GetShardState().NeedsRebuild() {
 			continue
 		}
-		slot := view.Code.GetSlot(entry.Role)
 		if next.Operation.Profile != view.Profile || slot >= len(slots) {
 			next.Suspended = nil
 			return

@@ -3,6 +3,7 @@ package planner_test
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 
@@ -14,14 +15,112 @@ import (
 	"restripe/internal/metadata/volumemeta"
 )
 
-func TestRebalanceSkipsVolumeOfPausedMerge(t *testing.T) {
+func TestRebalanceIsBlockedByVolumeOfPausedMerge(t *testing.T) {
 	m := newMergedModel(t)
 	require.NoError(t, m.setWaveState(cluster.WavePaused))
 	m.setRebalance(true)
 	m.addNodes(15, 5)
 	m.requireWait("the conversion is paused", false)
 	require.Len(t, m.record.Retiring, 6)
-	require.True(t, m.startRebalanceWorker().step.IsIdle())
+	balance := planner.Balance{}
+	for index, node := range m.nodes {
+		balance[node.ID] = planner.NodeLoad{StoredBytes: int64(1-index/15) << 30, TargetBytes: 1 << 29}
+	}
+	rebalancer := planner.NewRebalancer(m.getEnvironment(), maps.Clone(balance))
+	step, movedBytes := rebalancer.PlanMove(m.readVolumeState())
+	require.ErrorContains(t, step.Err, "the conversion is paused")
+	require.True(t, step.IsBlocked)
+	require.Zero(t, movedBytes)
+	require.Equal(t, balance, rebalancer.Balance, "other volumes must be able to make the moves")
+
+	step, _ = planner.NewRebalancer(m.getEnvironment(), planner.Balance{}).PlanMove(m.readVolumeState())
+	require.True(t, step.IsIdle(), "the volume needs no move")
+}
+
+// F772: the other 4 racks cannot place 12+3.
+func TestDrainOfARackSplitsItsVolumesDespiteAHold(t *testing.T) {
+	for name, holdConversions := range map[string]func(*model){
+		"window": func(m *model) { m.setWindowClosed(true) },
+		"pause":  func(m *model) { m.publishWaveState(cluster.WavePaused) },
+	} {
+		for _, basis := range allBases {
+			for rackIndex := range 5 {
+				t.Run(fmt.Sprint(name, "/", basis, "/", rackIndex), func(t *testing.T) {
+					m := newModel(t, modelOptions{basis: basis, profile: wideProfile, nodeCount: 15, rackCount: 5})
+					m.convertTo(narrowProfile)
+					holdConversions(m)
+					require.Error(t, m.runUntil(planner.Wait).Err)
+					drained := slices.DeleteFunc(slices.Clone(m.nodes), func(node *modelNode) bool {
+						return node.Rack != m.nodes[rackIndex].Rack
+					})
+					for _, node := range drained {
+						node.intent = drainIntent
+					}
+					m.syncMaps(cluster.NodeDown)
+					step := m.runUntil(planner.Wait)
+					require.False(t, step.IsBlocked, step.Err)
+					for _, node := range drained {
+						m.requireNoShardOn(node)
+					}
+					m.requireCompleteCode(narrowProfile)
+				})
+			}
+		}
+	}
+}
+
+func TestPauseHoldsAConversionForADrainThatDropsAParity(t *testing.T) {
+	m := newConvertingModel(t, newProfile(12, 4), wideProfile, 16, 16)
+	m.publishWaveState(cluster.WavePaused)
+	m.getSlotNode(0).intent = drainIntent
+	m.syncMaps(cluster.NodeDown)
+	require.Error(t, m.runUntil(planner.Wait).Err)
+	require.Equal(t, newProfile(12, 4), m.record.Profile)
+}
+
+// F828
+func TestDrainOfAParityNodeKeepsTheProgressOfAHeldSplit(t *testing.T) {
+	for _, basis := range allBases {
+		m := newModel(t, modelOptions{basis: basis, profile: wideProfile, nodeCount: 18, rackCount: 6})
+		m.convertTo(narrowProfile)
+		m.runThrough(planner.Build)
+		builtSpans := m.record.Operation.ListBuiltSpans()
+		require.NotEmpty(t, builtSpans)
+		m.setWindowClosed(true)
+		drained := m.getSlotNode(dataSlotCount)
+		drained.intent = drainIntent
+		m.syncMaps(cluster.NodeDown)
+		m.requireWait("the conversion window is closed", false)
+		m.requireNoShardOn(drained)
+		m.setWindowClosed(false)
+		m.runThrough(planner.Begin)
+		require.Equal(t, builtSpans, m.record.Operation.ListBuiltSpans())
+		m.checkConvergence(narrowProfile)
+	}
+}
+
+// F827
+func TestOnlyAnActiveWaveReencodes(t *testing.T) {
+	for state, isExpected := range map[cluster.WaveState]bool{cluster.WaveRunning: true, cluster.WaveFinished: false} {
+		m := newModel(t, modelOptions{basis: erasure.Nested, profile: narrowProfile, nodeCount: 15, rackCount: 5})
+		require.NoError(t, m.startWave(cluster.WaveRequest{Profile: wideProfile, Reencode: true}))
+		m.publishWaveState(state)
+		require.Equal(t, isExpected, m.runUntil(planner.Begin).Next.Operation.Reencode, state)
+	}
+}
+
+func TestStopOfOneCohortAbortsOnlyItsMoves(t *testing.T) {
+	m := newMoveModel(t, wideProfile, 30, 5)
+	m.record.IsSealed = true
+	m.runUntil(planner.Wait)
+	m.setRebalance(true)
+	m.syncMaps(cluster.NodeDown)
+	m.startRebalanceWorker().runRemainingPhases()
+	for cohort, expected := range map[string]planner.Action{m.nodes[0].Cohort: planner.Build, "other": planner.Abort} {
+		m.changeConfig(func(next *cluster.Config) { next.Rebalance.Cohorts = []string{cohort} })
+		m.syncMaps(cluster.NodeDown)
+		require.Equal(t, expected, m.decideStep().Action)
+	}
 }
 
 // requireCompleteCode asserts that every live row has a readable chunk for each role of profile.

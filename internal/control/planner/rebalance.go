@@ -106,10 +106,6 @@ func (rebalancer *Rebalancer) addBytes(id topology.NodeID, byteCount int64) {
 // primary cohort.
 func (rebalancer *Rebalancer) PlanMove(state volumemeta.VolumeState) (step Step, movedBytes int64) {
 	view := &volumeView{Environment: rebalancer.environment, VolumeState: state}
-	// The shards that a move replaces could be deleted only together with the parity that the pause holds.
-	if view.RetiringProfile != nil && view.Map.IsVolumePaused(&view.Volume) {
-		return Step{}, 0
-	}
 	slots, nodes, slotBytes, hasMove := view.listSlots(), view.ListSlotNodes(), map[int]int64{}, false
 	for _, entry := range view.Shards {
 		slotBytes[view.Code.GetSlot(entry.Role)] += view.Usage.GetStoredBytes(entry.Role)
@@ -135,6 +131,17 @@ func (rebalancer *Rebalancer) PlanMove(state volumemeta.VolumeState) (step Step,
 	}
 	if !hasMove {
 		return Step{}, 0
+	}
+	// The shards that a move replaces could be deleted only together with the parity that the pause holds. The moves
+	// leave the balance again, so that other volumes make them instead.
+	if view.RetiringProfile != nil && view.Map.IsVolumePaused(&view.Volume) {
+		for slot, node := range slots {
+			if target := topology.NodeID(node.ID); target != nodes[slot] {
+				rebalancer.addBytes(nodes[slot], slotBytes[slot])
+				rebalancer.addBytes(target, -slotBytes[slot])
+			}
+		}
+		return newWait(blockedError{errConversionPaused}), 0
 	}
 	return beginRebalanceMove(view, slots), movedBytes
 }

@@ -206,7 +206,7 @@ func (view *volumeView) checkDecodableBlocks() error {
 // Only a pause also holds the old parity of one that has committed.
 func (view *volumeView) checkConversionHold() error {
 	switch {
-	case view.Map.IsVolumePaused(&view.Volume):
+	case view.Map.IsVolumePaused(&view.Volume) && len(view.Map.ListPausableCohorts(&view.Volume)) > 0:
 		return errConversionPaused
 	case view.Map.IsVolumeAwaitingWindow(&view.Volume):
 		return errors.New("the conversion window is closed")

@@ -50,7 +50,8 @@ func IsLinkError(err error) bool {
 		errors.Is(err, build.ErrBrokenLink)
 }
 
-func isStorageError(err error) bool {
+// IsStorageError reports whether MarkStorageError has marked err.
+func IsStorageError(err error) bool {
 	_, isStorage := errors.AsType[storageError](err)
 	return isStorage
 }
@@ -67,7 +68,7 @@ func (failure *StepFailure) addFailure(
 		Cause: cause, yieldsUntil: yieldsUntil, Since: time.Now(), requestCount: countRequests(clusterMap),
 	}
 	if failure != nil {
-		if isStorageError(failure.Cause) && isStorageError(cause) {
+		if IsStorageError(failure.Cause) && IsStorageError(cause) {
 			next.Since, next.IsPersistent = failure.Since, time.Since(failure.Since) >= PersistentFailureDuration
 		}
 		next.actions = slices.DeleteFunc(slices.Clone(failure.actions), func(action planner.Action) bool {

@@ -100,7 +100,8 @@ func (usage Usage) GetConversionTotals(code erasure.Code, from, to erasure.Profi
 }
 
 // GetOperationTotals returns the size and costs of the volume's conversion, when it commits or loses its last row.
-// The costs include the rows that were freed after they had been built, since no plan could have skipped them.
+// The costs include the rows that were freed after they had been built, since no plan could have skipped them, unless
+// RemoveFreedBuiltBlocks has returned their costs before.
 func (state *VolumeState) GetOperationTotals() ConversionTotals {
 	totals := state.Usage.GetConversionTotals(state.Code, state.Profile, state.Operation.Profile)
 	if builtBlocks := state.Operation.BuiltBlocks; builtBlocks != nil {
@@ -108,6 +109,30 @@ func (state *VolumeState) GetOperationTotals() ConversionTotals {
 		totals.Minimum, totals.FullRewrite = built.Minimum, built.FullRewrite
 	}
 	return totals
+}
+
+// GetConversion returns the running or suspended operation that changes the volume's profile, or nil.
+func (volume *Volume) GetConversion() *Operation {
+	for _, operation := range []*Operation{volume.Operation, volume.Suspended} {
+		if operation != nil && operation.Profile != volume.Profile {
+			return operation
+		}
+	}
+	return nil
+}
+
+// RemoveFreedBuiltBlocks takes the rows that liveRows lacks out of the BuiltBlocks of the volume's conversion, which must
+// exist, and returns their costs.
+func (volume *Volume) RemoveFreedBuiltBlocks(liveRows shard.RowSet) ConversionTotals {
+	operation, freed := volume.GetConversion(), Usage{BlocksByUsedSlots: map[int]int64{}}
+	builtSpans := operation.ListBuiltSpans()
+	for usedSlots, builtCount := range operation.BuiltBlocks {
+		if liveCount := liveRows[usedSlots].IntersectRanges(builtSpans).CountBlocks(); liveCount < builtCount {
+			operation.BuiltBlocks[usedSlots], freed.BlocksByUsedSlots[usedSlots] = liveCount, builtCount-liveCount
+		}
+	}
+	totals := freed.GetConversionTotals(volume.Code, volume.Profile, operation.Profile)
+	return ConversionTotals{Minimum: totals.Minimum, FullRewrite: totals.FullRewrite}
 }
 
 // AddTotals adds other to totals, except for its WaveID.

@@ -55,9 +55,9 @@ type Job struct {
 	BatchBlocks, MaxBatchBlocks int64
 	// BatchCount is the most batches that the node runs with one of this job. 0 means DefaultBatchCount.
 	BatchCount int
-	// Cohorts are those of the volume. A pause of any of them holds a conversion.
+	// Cohorts are those of the volume. A pause of any of them holds a conversion. The Nodes of a driver set them.
 	Cohorts []string `cbor:",omitempty"`
-	// LayoutDigest identifies the shards and addresses that the job uses. The Nodes of a driver set it.
+	// LayoutDigest identifies the shards, addresses and cohorts that the job uses. The Nodes of a driver set it.
 	LayoutDigest uint64
 	// Term orders the leaders of the volume's tablet. The Nodes of a driver set it.
 	Term uint64

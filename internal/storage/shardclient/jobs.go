@@ -51,7 +51,7 @@ func (nodes jobNodes) PollJob(
 	request := storage.PollJobRequest{ID: id, LayoutDigest: layout.ComputeDigest()}
 	if job != nil {
 		request.Job, request.Layout = new(*job), &layout
-		request.Job.LayoutDigest, request.Job.Term = request.LayoutDigest, nodes.term
+		request.Job.LayoutDigest, request.Job.Term, request.Job.Cohorts = request.LayoutDigest, nodes.term, layout.Cohorts
 	}
 	return callJobNode(health.WithLongPoll(ctx, build.PollDuration), nodes, node, storage.PollJobMethod, request)
 }

@@ -73,8 +73,8 @@ type Progress struct {
 	// CohortBacklogs holds the part of Backlog that has a shard in each cohort. Records format 2 has a field with the
 	// key 8.
 	CohortBacklogs map[string]reporting.Backlog `cbor:"11,keyasint,omitempty"`
-	// FinishedCohorts holds the cohorts that have finished while others kept the wave active. It only grows until
-	// a request joins the wave.
+	// FinishedCohorts holds the cohorts that have finished while others kept the wave active. A cohort leaves it
+	// when it has volumes to wait for again, as after nodes have entered it, or when a request joins the wave.
 	FinishedCohorts []string `cbor:"9,keyasint,omitempty"`
 	// PausedCohorts holds the paused cohorts of an active wave. Like Wave, it is taken from the map and not stored.
 	PausedCohorts []string `cbor:"10,keyasint,omitempty"`
@@ -226,6 +226,8 @@ type wavePass struct {
 	catchUpCount int
 	// startedAt is zero in the first pass.
 	startedAt time.Time
+	// isComplete is the latest result of advancePass.
+	isComplete bool
 }
 
 // advancePass reports whether the wave has no volume left to wait for. A request that joins it restarts the passes.
@@ -235,10 +237,11 @@ func (pass *wavePass) advancePass(wave cluster.Wave, summary reporting.Summary, 
 	}
 	isPassComplete := summary.OldestUnconverted.After(pass.startedAt)
 	if isPassComplete && pass.catchUpCount < maxCatchUpPassCount {
-		pass.catchUpCount, pass.startedAt = pass.catchUpCount+1, now
+		pass.catchUpCount, pass.startedAt, pass.isComplete = pass.catchUpCount+1, now, false
 		return false
 	}
-	return isPassComplete || summary.Conversion.VolumeCount == 0
+	pass.isComplete = isPassComplete || summary.Conversion.VolumeCount == 0
+	return pass.isComplete
 }
 
 // trackWave records the progress of the active wave, and finishes it after its last pass. It reads
@@ -313,8 +316,9 @@ func (tracker *Tracker) recordProgress(ctx context.Context, clusterMap *cluster.
 			!editor.Wave.IsActive() {
 			return err
 		}
-		progress.FinishedCohorts = slices.Compact(
-			slices.Sorted(slices.Values(slices.Concat(previous.FinishedCohorts, progress.FinishedCohorts))))
+		finishedCohorts := slices.DeleteFunc(slices.Concat(previous.FinishedCohorts, progress.FinishedCohorts),
+			func(cohort string) bool { return !tracker.cohortPasses[cohort].isComplete })
+		progress.FinishedCohorts = slices.Compact(slices.Sorted(slices.Values(finishedCohorts)))
 		if !progress.EndedAt.IsZero() {
 			next := *editor.Map
 			err = reconfig.SetWaveState(&next, cluster.WaveFinished)

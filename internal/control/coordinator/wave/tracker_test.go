@@ -14,6 +14,7 @@ import (
 	"restripe/internal/control/reporting"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata/volumemeta"
+	"restripe/internal/tablet"
 )
 
 func TestCancellationKeepsThePolicyOfFinishedCohorts(t *testing.T) {
@@ -127,4 +128,34 @@ func TestCohortIsFinishedOnlyWithoutBacklog(t *testing.T) {
 	backlogs, finished := new(Tracker).advanceCohortPasses(clusterMap, summary, time.Now())
 	require.Equal(t, []string{"c2"}, finished)
 	require.Equal(t, paused.Backlog, backlogs["c0"])
+}
+
+// F800: nodes with unconverted volumes enter a cohort that has finished.
+func TestFinishedCohortIsAwaitedAgainOnceItHasEarlierVolumes(t *testing.T) {
+	f := roottest.New(t, cluster.Node{})
+	clusterMap := f.MustEditMap(func(editor mapstore.Editor) error {
+		next := editor.Config
+		next.Wave = cluster.Wave{
+			ID: 1, State: cluster.WaveRunning, Targets: map[string]erasure.Profile{"old": {}, "new": {}},
+			Previous: map[string]erasure.Profile{"old": {}, "new": {}},
+		}
+		editor.PutConfig(next)
+		return nil
+	})
+	tracker := &Tracker{root: f.Root}
+	for _, cohorts := range []struct{ awaited, finished string }{{"old", "new"}, {"new", "old"}} {
+		summary := reporting.Summary{ConversionByCohort: map[string]reporting.ConversionBacklog{
+			cohorts.awaited: {Backlog: reporting.Backlog{VolumeCount: 1}},
+		}}
+		_, finished := tracker.advanceCohortPasses(clusterMap, summary, time.Now())
+		// The second check finds files to delete, and so finishes no cohort.
+		for _, progress := range []Progress{{FinishedCohorts: finished}, {}} {
+			require.NoError(t, tracker.recordProgress(t.Context(), clusterMap, progress))
+			stored, err := tablet.View(t.Context(), f.Leader, func(reader tablet.Reader) (Progress, error) {
+				return ReadProgress(reader, f.Store)
+			})
+			require.NoError(t, err)
+			require.Equal(t, []string{cohorts.finished}, stored.FinishedCohorts)
+		}
+	}
 }
