@@ -183,36 +183,69 @@ func (completion Completion) computeETag() (string, error) {
 // content, so it outlasts the version by the garbage delay.
 type completionReceipt struct {
 	// RequestHash is the result of hashSelection.
-	RequestHash uint64    `cbor:"1,keyasint"`
-	ETag        string    `cbor:"2,keyasint"`
-	Size        int64     `cbor:"3,keyasint"`
-	Checksum    Checksum  `cbor:"4,keyasint,omitzero"`
-	VersionID   VersionID `cbor:"5,keyasint,omitempty"`
+	RequestHash uint64 `cbor:"1,keyasint"`
+	// ETag is the result of computeETag, also for a version that has imported another.
+	ETag      string    `cbor:"2,keyasint"`
+	Size      int64     `cbor:"3,keyasint"`
+	Checksum  Checksum  `cbor:"4,keyasint,omitzero"`
+	VersionID VersionID `cbor:"5,keyasint,omitempty"`
 	// Encryption lacks the data key, which only the version holds.
 	Encryption datakey.Policy `cbor:"260,keyasint,omitzero"`
 }
 
-// hashSelection covers what the upload ID and the ETag do not: the bucket, the key and the part numbers.
-func (request CompleteUploadRequest) hashSelection() uint64 {
+// getVersionETag returns the ETag that the version gets. computedETag is the result of computeETag.
+func (completion Completion) getVersionETag(computedETag string) string {
+	if origin := completion.Condition.Origin; origin != nil {
+		return origin.ETag
+	}
+	return computedETag
+}
+
+// hashSelection covers what the upload ID and computedETag do not: the bucket, the key, the part numbers, and an
+// imported ETag that differs from computedETag.
+func (request CompleteUploadRequest) hashSelection(computedETag string) uint64 {
 	selection := request.getObjectKey()
 	for _, part := range request.Parts {
 		selection = binary.BigEndian.AppendUint32(selection, uint32(part.Number))
 	}
+	if etag := request.getVersionETag(computedETag); etag != computedETag {
+		selection = append(selection, etag...)
+	}
 	return xxh3.Hash(selection)
 }
 
-func newReceipt(request CompleteUploadRequest, completed Object) completionReceipt {
+// newReceipt takes a result of assembleObject, which local and foreign completions share. storeReceipt adds the only
+// field that the commit assigns.
+func newReceipt(request CompleteUploadRequest, assembled Object, encryption datakey.Policy) completionReceipt {
 	return completionReceipt{
-		RequestHash: request.hashSelection(), ETag: completed.ETag, Size: completed.Size, Checksum: completed.Checksum,
-		VersionID: completed.VersionID, Encryption: completed.Encryption.GetPolicy(),
+		RequestHash: request.hashSelection(assembled.ETag), ETag: assembled.ETag, Size: assembled.Size,
+		Checksum: assembled.Checksum, Encryption: encryption,
 	}
+}
+
+func (receipt completionReceipt) storeReceipt(transaction *tablet.Transaction, content ContentID, id VersionID) {
+	receipt.VersionID = id
+	receiptTable.Put(transaction, content[:], receipt)
+}
+
+// isRepeatedBy reports whether request selects the key and the parts of the completion. It accepts the zero receipt.
+func (receipt completionReceipt) isRepeatedBy(request CompleteUploadRequest) bool {
+	etag, err := request.computeETag()
+	return err == nil && receipt.ETag == etag && receipt.RequestHash == request.hashSelection(etag)
+}
+
+func repeatStoredCompletion(reader tablet.Reader, request CompleteUploadRequest) (Object, error) {
+	receipt, _, err := receiptTable.Get(reader, request.Content[:])
+	if err != nil {
+		return Object{}, err
+	}
+	return receipt.repeatCompletion(reader, request)
 }
 
 // repeatCompletion returns the result of the completion if request has the same parts, or else ErrNoSuchUpload. It
 // accepts the zero receipt, and changes nothing.
 func (receipt completionReceipt) repeatCompletion(reader tablet.Reader, request CompleteUploadRequest) (Object, error) {
-	etag, err := request.computeETag()
-	if err != nil || receipt.RequestHash != request.hashSelection() || receipt.ETag != etag {
+	if !receipt.isRepeatedBy(request) {
 		return Object{}, newNoSuchUploadError(request.ContentAddress)
 	}
 	parts, err := scanCompletedParts(
@@ -230,7 +263,7 @@ func (receipt completionReceipt) repeatCompletion(reader tablet.Reader, request 
 	completed := Object{
 		Content:   request.Content,
 		Size:      receipt.Size,
-		ETag:      etag,
+		ETag:      request.getVersionETag(receipt.ETag),
 		Checksum:  receipt.Checksum,
 		PartCount: len(request.Parts),
 		VersionID: receipt.VersionID,

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"restripe/internal/base/datakey"
 	"restripe/internal/base/errkind"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/table"
@@ -25,6 +26,9 @@ const (
 	FindCompletedUpload tablet.Method[ContentAddress, Object] = "metadata.FindCompletedUpload"
 	// RepeatCompletion follows, on the home. It returns the result of the completion, except for its VersionID.
 	RepeatCompletion tablet.Method[CompleteUploadRequest, Object] = "metadata.RepeatCompletion"
+	// RepeatDecidedCompletion is a method of the home, for an upload of which the owner has neither a record nor a
+	// version. It returns the whole result of the completion, and requires release.Level5.
+	RepeatDecidedCompletion tablet.Method[CompleteUploadRequest, Object] = "metadata.RepeatDecidedCompletion"
 	// ListForeignParts is ListParts on the home, without the ChecksumScheme.
 	ListForeignParts tablet.Method[ListPartsRequest, PartPage] = "metadata.ListForeignParts"
 )
@@ -32,7 +36,10 @@ const (
 // ErrFenced means that another request on an upload has got a later fence. The request has had no effect.
 const ErrFenced errkind.Kind = "upload fenced"
 
-// maxSearchedVersionCount bounds the noncurrent versions among which a repeated completion looks for its result.
+// ErrUndecided means that the owner's commit or abort of a prepared completion has not reached the home yet.
+const ErrUndecided errkind.Kind = "completion undecided"
+
+// maxSearchedVersionCount bounds the noncurrent versions among which FindCompletedUpload looks.
 const maxSearchedVersionCount = 256
 
 // assembly is a completion that the owner may have committed. Its segments exist, so the version is readable at once,
@@ -49,6 +56,8 @@ type PreparationRequest struct {
 	CompleteUploadRequest
 	Fence          int64
 	ChecksumScheme ChecksumScheme
+	// Encryption requires release.Level5.
+	Encryption datakey.Policy `cbor:",omitzero"`
 }
 
 // CompletionCommit has the Fence of a PreparationRequest, and its result.
@@ -122,7 +131,8 @@ func (isUnreadable UnreadableExtentCheck) prepareCompletion(
 	if err != nil {
 		return Object{}, err
 	}
-	pending.Assembly = &assembly{Fence: request.Fence, Receipt: newReceipt(request.CompleteUploadRequest, object)}
+	receipt := newReceipt(request.CompleteUploadRequest, object, request.Encryption)
+	pending.Assembly = &assembly{Fence: request.Fence, Receipt: receipt}
 	for _, part := range parts.selected {
 		pending.Assembly.PartNumbers = append(pending.Assembly.PartNumbers, part.Number)
 	}
@@ -165,11 +175,7 @@ func (prepared *assembly) divideParts(reader tablet.Reader, content ContentID) (
 func (pending pendingContent) finishAssembly(transaction *tablet.Transaction, decision message) error {
 	parts, err := pending.Assembly.divideParts(transaction, decision.Content)
 	parts.renumberParts(transaction, decision.Content)
-	if decision.Kind == commitMessage {
-		receipt := pending.Assembly.Receipt
-		receipt.VersionID = decision.VersionID
-		receiptTable.Put(transaction, decision.Content[:], receipt)
-	}
+	pending.Assembly.Receipt.storeReceipt(transaction, decision.Content, decision.VersionID)
 	return err
 }
 
@@ -216,11 +222,7 @@ func repeatLocalCompletion(reader tablet.Reader, request CompleteUploadRequest) 
 	case !errors.Is(err, ErrNoSuchUpload):
 		return Object{}, err
 	}
-	receipt, _, err := receiptTable.Get(reader, request.Content[:])
-	if err != nil {
-		return Object{}, err
-	}
-	return receipt.repeatCompletion(reader, request)
+	return repeatStoredCompletion(reader, request)
 }
 
 // repeatForeignCompletion may use the receipt of an assembly, because its caller has found the version.
@@ -232,11 +234,21 @@ func repeatForeignCompletion(reader tablet.Reader, request CompleteUploadRequest
 	if pending.Assembly != nil {
 		return pending.Assembly.Receipt.repeatCompletion(reader, request)
 	}
-	receipt, _, err := receiptTable.Get(reader, request.Content[:])
+	return repeatStoredCompletion(reader, request)
+}
+
+// repeatDecidedCompletion must not use the receipt of an assembly: the owner may have refused the commit, and then
+// aborted the upload.
+func repeatDecidedCompletion(reader tablet.Reader, request CompleteUploadRequest) (Object, error) {
+	pending, _, err := pendingTable.Get(reader, request.Content[:])
 	if err != nil {
 		return Object{}, err
 	}
-	return receipt.repeatCompletion(reader, request)
+	if pending.Assembly != nil && pending.Assembly.Receipt.isRepeatedBy(request) {
+		return Object{}, ErrUndecided.Errorf(
+			"the outcome of upload %s of key %q has not reached the tablet of its parts", request.Content, request.Key)
+	}
+	return repeatStoredCompletion(reader, request)
 }
 
 func (isUnreadable UnreadableExtentCheck) listForeignParts(

@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"time"
+
+	"restripe/internal/tablet"
 )
 
 // ContentID names the bytes of one object version.
@@ -26,6 +28,21 @@ func newContentID(createdAt time.Time) ContentID {
 	binary.BigEndian.PutUint64(id[:], uint64(createdAt.UnixMilli())<<16)
 	_, _ = rand.Read(id[6:])
 	return id
+}
+
+// uploadHomeOffset is the position of the home in an upload ID. It follows the time, and 6 random bytes follow it.
+const uploadHomeOffset = 6
+
+func newUploadID(createdAt time.Time, home tablet.ID) ContentID {
+	id := newContentID(createdAt)
+	binary.BigEndian.PutUint32(id[uploadHomeOffset:], uint32(home))
+	return id
+}
+
+// GetUploadHome returns the tablet that has created the upload with this ID, and has its parts and its receipt. The
+// result is arbitrary for an ID of a release without release.Level5, and for one that a client has invented.
+func (id ContentID) GetUploadHome() tablet.ID {
+	return tablet.ID(binary.BigEndian.Uint32(id[uploadHomeOffset:]))
 }
 
 // NewBodyID returns a unique ID.

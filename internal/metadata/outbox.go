@@ -45,7 +45,7 @@ const (
 type message struct {
 	Kind    messageKind `cbor:"1,keyasint"`
 	Content ContentID   `cbor:"2,keyasint"`
-	// Fence and VersionID are set only in the commitMessage of an upload.
+	// Fence is set only in the commitMessage of an upload, and VersionID also in the releaseMessage of its version.
 	Fence     int64     `cbor:"3,keyasint,omitempty"`
 	VersionID VersionID `cbor:"4,keyasint,omitempty"`
 }
@@ -86,7 +86,11 @@ func deleteMessage(transaction *tablet.Transaction, row table.Row[message]) {
 func releaseContent(transaction *tablet.Transaction, version Object) {
 	switch {
 	case version.Home != 0:
-		enqueueMessage(transaction, version.Home, message{Kind: releaseMessage, Content: version.Content})
+		decision := message{Kind: releaseMessage, Content: version.Content}
+		if version.PartCount > 0 {
+			decision.VersionID = version.VersionID
+		}
+		enqueueMessage(transaction, version.Home, decision)
 	case version.hasContent():
 		volumemeta.EnqueueGarbage(transaction, version.Content[:])
 	}
@@ -237,7 +241,8 @@ func applyMessage(transaction *tablet.Transaction, decision message) (hasFinishe
 		// The gateway has not handed its body over yet, and must not do so now.
 		_, err = abortBody(transaction, BodyRequest{ContentAddress: ContentAddress{Content: decision.Content}})
 	case decision.Kind != abortMessage && pending.Assembly != nil:
-		// Even after a release, a reader that has found the version can ask for its parts.
+		// Even after a release, a reader that has found the version can ask for its parts, and a client can repeat
+		// the completion.
 		return true, pending.finishAssembly(transaction, decision)
 	}
 	return false, err

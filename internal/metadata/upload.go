@@ -67,7 +67,7 @@ type CreateUploadRequest struct {
 func createUpload(transaction *tablet.Transaction, request CreateUploadRequest) (Upload, error) {
 	now := transaction.GetTime()
 	upload := Upload{
-		Key: request.Key, ID: newContentID(now), StartedAt: now,
+		Key: request.Key, ID: newUploadID(now, transaction.GetTabletID()), StartedAt: now,
 		Attributes: request.Attributes, ChecksumScheme: request.ChecksumScheme, Encryption: request.Encryption,
 	}
 	uploadTable.Put(transaction, ContentAddress{request.ObjectAddress, upload.ID}.getUploadKey(), upload)
@@ -145,8 +145,9 @@ func (isUnreadable UnreadableExtentCheck) completeUpload(
 	}
 	parts.renumberParts(transaction, upload.ID)
 	deletePartUsage(transaction, request.Bucket, upload.ID)
+	receipt := newReceipt(request, object, upload.Encryption.GetPolicy())
 	object, err = publishUpload(transaction, request.ContentAddress, upload, object, request.Condition)
-	receiptTable.Put(transaction, upload.ID[:], newReceipt(request, object))
+	receipt.storeReceipt(transaction, upload.ID, object.VersionID)
 	return object, err
 }
 

@@ -52,6 +52,9 @@ type Transaction struct {
 	rangeCheck *rangeCheck
 }
 
+// GetTabletID returns the tablet that runs the transaction.
+func (transaction *Transaction) GetTabletID() ID { return transaction.leader.GetID() }
+
 // Get implements Reader.
 func (transaction *Transaction) Get(key []byte) ([]byte, uint64, error) {
 	value, version, err := transaction.reader.Get(key)

@@ -2,13 +2,18 @@ package object
 
 import (
 	"restripe/internal/base/release"
+	"restripe/internal/cluster/mapclient"
 	"restripe/internal/metadata"
 )
+
+func isLevel5Active(client *mapclient.Client) bool {
+	return client.RPC.GetCredentials().GetLevels().Active >= release.Level5
+}
 
 // applyFormatLevel limits origin, which may be nil, to the fields of the active level.
 func (store *Store) applyFormatLevel(origin *metadata.Origin) {
 	if origin != nil {
-		origin.RecordsImport = store.cluster.RPC.GetCredentials().GetLevels().Active >= release.Level5
+		origin.RecordsImport = isLevel5Active(store.cluster)
 		origin.MayRestoreDeleted = origin.MayRestoreDeleted && origin.RecordsImport
 	}
 }
