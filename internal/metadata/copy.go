@@ -10,6 +10,10 @@ import (
 // ErrHasHistory means that a bucket is versioned, so a copy of an object onto itself needs content of its own.
 const ErrHasHistory errkind.Kind = "bucket is versioned"
 
+// ErrSourceChanged means that a copy to the key of its source has had no effect, because that source has been replaced
+// or removed since its lookup.
+const ErrSourceChanged errkind.Kind = "copy source changed"
+
 // ReplaceAttributes copies an object of an unversioned bucket onto itself, and keeps its content and ETag.
 const ReplaceAttributes tablet.Method[ReplaceAttributesRequest, Object] = "metadata.ReplaceAttributes"
 

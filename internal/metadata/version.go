@@ -121,22 +121,20 @@ func proposeVersionID(reader tablet.Reader, request ProposalRequest) (VersionID,
 // assignVersionID sets the ID of version, whose Sequence is the lowest that follows all versions of its key. proposed
 // is nil, or a result of ProposeVersionID that the client has received. If the key has passed the sequence number of
 // that ID meanwhile, version keeps its higher one, so that it still becomes current.
+//
+// After a change of the versioning state since the proposal, the version gets an ID if either state gives one. It thus
+// has the ID that the client has received, if any, and replaces no null version that either state would keep.
 func (versions *keyVersions) assignVersionID(version *Object, proposed *VersionID) error {
-	isEnabled := versions.marker.Versioning == bucketmeta.VersioningEnabled
-	if proposed == nil {
-		if isEnabled {
+	if proposed == nil || *proposed == "" {
+		if versions.marker.Versioning == bucketmeta.VersioningEnabled {
 			version.VersionID = newVersionID(version.Sequence)
 		}
 		return nil
 	}
 	sequence, hasSequence := proposed.getSequence()
-	if hasSequence != isEnabled {
+	if !hasSequence || !versions.hasHistory() {
 		return errkind.Unavailable.Errorf(
-			"the versioning state of the bucket changed during the write of key %q",
-			versions.address.Key,
-		)
-	} else if !isEnabled {
-		return nil
+			"the bucket was deleted and created again during the write of key %q", versions.address.Key)
 	}
 	if existing, err := versions.findVersion(*proposed); err != nil {
 		return err

@@ -219,14 +219,16 @@ func (versions *keyVersions) admitWrite(
 		return requested, err
 	}
 	source, err := versions.findVersion(condition.SourceVersion)
-	if err != nil || source == nil || source.Content != condition.IfContent {
-		return requested, cmp.Or(
-			err,
-			errkind.Unavailable.Errorf(
-				"key %q was written or deleted while it was being copied onto itself",
-				versions.address.Key,
-			),
-		)
+	if err != nil {
+		return requested, err
+	}
+	if source == nil || source.Content != condition.IfContent {
+		kind := errkind.Unavailable
+		if condition.ReportsSourceChange {
+			kind = ErrSourceChanged
+		}
+		return requested, kind.Errorf(
+			"key %q was written or deleted while it was being copied onto itself", versions.address.Key)
 	}
 	if limit := condition.IfSourceUnmodifiedSince; !limit.IsZero() &&
 		source.ModifiedAt.Truncate(time.Second).After(limit) {

@@ -131,7 +131,7 @@ func locateRow(
 ) RowLocation {
 	shape := piece.Extent.GetShape(volume.Code.DataSlots)
 	row := RowLocation{
-		Offset: piece.Offset, Length: piece.Extent.Length, Volume: volume.ID.String(), Profile: volume.Profile.String(),
+		Offset: piece.Offset, Length: piece.GetLength(), Volume: volume.ID.String(), Profile: volume.Profile.String(),
 		Block: piece.Extent.Block, ChunkBytes: shape.ChunkBlocks * shard.BlockSize,
 		Condition: health.Condition.String(),
 	}

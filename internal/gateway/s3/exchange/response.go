@@ -132,3 +132,9 @@ func (response *Response) StartKeepAlive(prepareHeaders func(context.Context) bo
 		return err == nil && response.FlushBuffer() == nil
 	})
 }
+
+// RunWithKeepAlive runs operation between StartKeepAlive and its stop.
+func (response *Response) RunWithKeepAlive(prepareHeaders func(context.Context) bool, operation func() error) error {
+	defer response.StartKeepAlive(prepareHeaders)()
+	return operation()
+}

@@ -2,12 +2,10 @@ package objectapi
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"io"
 	"math"
 	"strings"
-	"sync"
 
 	"restripe/internal/base/datakey"
 	"restripe/internal/cluster/access"
@@ -64,35 +62,24 @@ func checkCopySource(request *exchange.Request, version metadata.Object, byteRan
 	return nil
 }
 
-// noteCopySource takes the result of a lookup of source. It sets the source's ID in the response, or returns the error
-// of the copy.
-func noteCopySource(response *exchange.Response, source object.GetRequest, version metadata.Object, err error) error {
+// convertSourceError takes the error of a lookup of a copy's source.
+func convertSourceError(err error) error {
 	if errors.Is(err, metadata.ErrDeleteMarker) {
 		return apierror.InvalidRequest.Errorf("%v", err)
-	}
-	if id := cmp.Or(version.VersionID, source.VersionID); err == nil && id != "" {
-		response.SetHeader("x-amz-copy-source-version-id", string(id))
 	}
 	return err
 }
 
-// streamCopy passes the source version and its bytes to write, while it keeps the client's connection active.
-// prepareHeaders is that of StartKeepAlive.
+// streamCopy passes the source version and its bytes to write.
 func streamCopy(
-	backend Backend, request *exchange.Request, response *exchange.Response, source object.GetRequest,
-	prepareHeaders func(context.Context) bool, write func(metadata.Object, object.Body) error,
+	backend Backend, request *exchange.Request, source object.GetRequest, write func(metadata.Object, object.Body) error,
 ) error {
 	download, err := backend.GetObject(request.Context, source)
-	var version metadata.Object
-	if err == nil {
-		defer download.Body.Close()
-		version = download.Object
+	if err != nil {
+		return convertSourceError(err)
 	}
-	if err := noteCopySource(response, source, version, err); err != nil {
-		return err
-	}
-	defer response.StartKeepAlive(prepareHeaders)()
-	return download.StreamBody(func(body object.Body) error { return write(version, body) })
+	defer download.Body.Close()
+	return download.StreamBody(func(body object.Body) error { return write(download.Object, body) })
 }
 
 // parseDirective reports whether the header selects the values in the request instead of those of the source.
@@ -184,17 +171,17 @@ func (request objectCopy) buildWrite(version metadata.Object) object.PutRequest 
 		// Otherwise the copy could undo a write, deletion or change of tags that is acknowledged while it runs. A version ID
 		// does not rule that out: a write can replace the null version, and any version can be removed.
 		write.Condition.IfContent, write.Condition.SourceVersion = version.Content, request.source.VersionID
+		write.Condition.ReportsSourceChange = true
 		write.Inherited = metadata.InheritedAttributes{Headers: !request.replacesMetadata, Tags: !request.replacesTags}
 	}
 	return write
 }
 
 func storeCopy(
-	backend Backend, request *exchange.Request, response *exchange.Response, operation objectCopy,
+	backend Backend, request *exchange.Request, operation objectCopy, announcement *versionAnnouncement,
 ) (version metadata.Object, err error) {
-	announcement := &versionAnnouncement{backend: backend, request: request, response: response}
 	if operation.hasSameKey() {
-		version, err = replaceAttributes(backend, request, response, operation, announcement)
+		version, err = replaceAttributes(backend, request, operation, announcement)
 		if !errors.Is(err, metadata.ErrHasHistory) && !errors.Is(err, errNeedsNewContent) {
 			return version, err
 		}
@@ -204,25 +191,27 @@ func storeCopy(
 		if err != nil {
 			return err
 		}
+		if err := announcement.beginAttempt(operation.source, source, body.DataKey.GetEnvelope()); err != nil {
+			return err
+		}
 		write := operation.buildWrite(source)
 		write.Body = body.AddChecksum(cmp.Or(operation.checksumAlgorithm, source.Checksum.Algorithm))
 		write.BeginCommit = announcement.beginCommit
 		version, err = putWithinQuota(backend, request, write)
 		return err
 	}
-	err = streamCopy(backend, request, response, operation.source, announcement.announceID, writeCopy)
+	err = streamCopy(backend, request, operation.source, writeCopy)
 	return version, err
 }
 
 // replaceAttributes copies an object onto itself without moving its data, as rclone does to record a modification time.
 // It reads the data only to compute a checksum. In a versioned bucket it fails with metadata.ErrHasHistory.
 func replaceAttributes(
-	backend Backend, request *exchange.Request, response *exchange.Response, operation objectCopy,
-	announcement *versionAnnouncement,
+	backend Backend, request *exchange.Request, operation objectCopy, announcement *versionAnnouncement,
 ) (version metadata.Object, err error) {
 	source, err := backend.HeadObject(request.Context, request.Bucket, request.Key, operation.source.VersionID)
-	if err := noteCopySource(response, operation.source, source, err); err != nil {
-		return source, err
+	if err != nil {
+		return source, convertSourceError(err)
 	}
 	if source.VersionID != "" {
 		return source, metadata.ErrHasHistory
@@ -230,6 +219,9 @@ func replaceAttributes(
 	keepsPolicy := operation.selectEncryption(source) == source.Encryption.GetPolicy()
 	if !keepsPolicy || request.Encryption.CheckCustomerKey(source.Encryption) != nil {
 		return source, errNeedsNewContent
+	}
+	if err := announcement.beginAttempt(operation.source, source, source.Encryption); err != nil {
+		return source, err
 	}
 	// The write must not apply to a later content, whose encryption may differ.
 	content := source.Content
@@ -248,7 +240,7 @@ func replaceAttributes(
 		}
 		return err
 	}
-	err = streamCopy(backend, request, response, operation.source, announcement.announceID, writeCopy)
+	err = streamCopy(backend, request, operation.source, writeCopy)
 	return version, err
 }
 
@@ -260,16 +252,22 @@ type copyResult struct {
 
 // CopyObject serves the S3 operation of that name.
 func (handler Handler) CopyObject(request *exchange.Request, response *exchange.Response) error {
-	operation, err := parseObjectCopy(handler.backend, request)
-	if err != nil {
-		return err
-	}
-	version, err := storeCopy(handler.backend, request, response, operation)
+	var version metadata.Object
+	announcement := &versionAnnouncement{backend: handler.backend, request: request, response: response}
+	err := response.RunWithKeepAlive(announcement.announceID, func() error {
+		return object.RetryOutdatedWrite(func() error {
+			operation, err := parseObjectCopy(handler.backend, request)
+			if err == nil {
+				version, err = storeCopy(handler.backend, request, operation, announcement)
+			}
+			return err
+		})
+	})
 	if err != nil {
 		return err
 	}
 	setVersionHeaders(response, version)
-	setEncryptionHeaders(request, response, version.Encryption)
+	announcement.setAttemptHeaders()
 	return response.WriteResult(
 		"CopyObjectResult",
 		copyResult{
@@ -291,18 +289,15 @@ func (handler UploadHandler) UploadPartCopy(request *exchange.Request, response 
 		return err
 	}
 	var part metadata.Part
-	if err := streamCopy(
-		handler.backend,
-		request,
-		response,
-		source,
-		nil,
-		func(_ metadata.Object, body object.Body) (err error) {
-			body.DataKey = target.dataKey
+	writePart := func(version metadata.Object, body object.Body) error {
+		setSourceVersionHeader(response, getSourceVersionID(source, version))
+		body.DataKey = target.dataKey
+		return response.RunWithKeepAlive(nil, func() (err error) {
 			part, err = uploadWithinQuota(handler.backend, request, target, body.AddChecksum(target.checksumAlgorithm))
 			return err
-		},
-	); err != nil {
+		})
+	}
+	if err := streamCopy(handler.backend, request, source, writePart); err != nil {
 		return err
 	}
 	return response.WriteResult(
@@ -313,39 +308,4 @@ func (handler UploadHandler) UploadPartCopy(request *exchange.Request, response 
 			checksumFields{Checksum: newChecksumElement(part.Checksum)},
 		},
 	)
-}
-
-// versionAnnouncement fixes the version ID of a long copy before its response starts, because the ID is a header.
-// Either the ID is announced first, and the commit uses it, or the commit begins first, and the response waits for its
-// result.
-type versionAnnouncement struct {
-	backend  Backend
-	request  *exchange.Request
-	response *exchange.Response
-
-	mutex        sync.Mutex
-	isCommitting bool
-	// id is nil until it has been announced.
-	id *metadata.VersionID
-}
-
-// announceID reports whether the response has its version ID, and may start.
-func (announcement *versionAnnouncement) announceID(ctx context.Context) bool {
-	id, err := announcement.backend.ProposeVersionID(ctx, announcement.request.Bucket, announcement.request.Key)
-	announcement.mutex.Lock()
-	defer announcement.mutex.Unlock()
-	if err != nil || announcement.isCommitting {
-		return false
-	}
-	announcement.id = &id
-	announcement.response.SetVersionID(id)
-	return true
-}
-
-// beginCommit implements object.PutRequest.BeginCommit.
-func (announcement *versionAnnouncement) beginCommit() *metadata.VersionID {
-	announcement.mutex.Lock()
-	defer announcement.mutex.Unlock()
-	announcement.isCommitting = true
-	return announcement.id
 }

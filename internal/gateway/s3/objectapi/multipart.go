@@ -32,16 +32,20 @@ func (handler UploadHandler) CreateMultipartUpload(request *exchange.Request, re
 	if err != nil {
 		return err
 	}
-	dataKey, bucketDefault, err := createDataKey(handler.backend, request)
-	if err != nil {
+	var upload metadata.Upload
+	err = object.RetryOutdatedWrite(func() error {
+		dataKey, bucketDefault, err := createDataKey(handler.backend, request)
+		if err != nil {
+			return err
+		}
+		if err := request.Caller.CheckQuota(request.Context, 0); err != nil {
+			return err
+		}
+		upload, err = handler.backend.CreateUpload(request.Context, request.Bucket, request.Key, metadata.CreateUploadRequest{
+			Attributes: attributes, ChecksumScheme: scheme, Encryption: dataKey.GetEnvelope(),
+			IfDefaultEncryption: bucketDefault,
+		})
 		return err
-	}
-	if err := request.Caller.CheckQuota(request.Context, 0); err != nil {
-		return err
-	}
-	upload, err := handler.backend.CreateUpload(request.Context, request.Bucket, request.Key, metadata.CreateUploadRequest{
-		Attributes: attributes, ChecksumScheme: scheme, Encryption: dataKey.GetEnvelope(),
-		IfDefaultEncryption: bucketDefault,
 	})
 	if err != nil {
 		return err
