@@ -47,7 +47,7 @@ func (node *process) startGateway(ctx context.Context) error {
 	store.RegisterHandlers(node.server)
 	recordMetrics := node.metrics.AddGateway(node.server)
 	recordUsage, stopMeter := node.startTrafficMeter(ctx)
-	limiter := usage.NewLimiter(node.agent.info.ID, node.cluster)
+	limiter := usage.NewLimiter(node.agent.info.ID, node.cluster, keys)
 	node.startTask(ctx, limiter.RunExchanges)
 	gateway := s3.NewServer(store, s3.Options{
 		Limiter: limiter, Vault: vault,

@@ -39,6 +39,8 @@ type Limiter struct {
 	// countGateways gives the share with which a limit starts.
 	countGateways func() int
 	exchange      func(context.Context, demandReport) ([]float64, error)
+	// getCustomer returns the current limits of a customer, and makes no call.
+	getCustomer func(name string) access.Customer
 
 	mutex   sync.Mutex
 	buckets map[limitKey]*tokenBucket
@@ -60,12 +62,12 @@ type tokenBucket struct {
 }
 
 // NewLimiter returns the limiter of a gateway.
-func NewLimiter(gateway topology.NodeID, client *mapclient.Client) *Limiter {
+func NewLimiter(gateway topology.NodeID, client *mapclient.Client, keys *access.Cache) *Limiter {
 	isGateway := func(node cluster.Node) bool {
 		return node.State == cluster.NodeUp && node.HasRole(config.RoleGateway)
 	}
 	return &Limiter{
-		gateway: gateway, buckets: map[limitKey]*tokenBucket{},
+		gateway: gateway, buckets: map[limitKey]*tokenBucket{}, getCustomer: keys.GetCustomer,
 		countGateways: func() int { return len(client.GetMap().ListNodes(isGateway)) },
 		exchange: func(ctx context.Context, report demandReport) ([]float64, error) {
 			return exchangeShares.Call(ctx, client.Router, metadata.RootTablet, report)
@@ -90,9 +92,14 @@ func (limiter *Limiter) WaitForRequest(ctx context.Context, customer access.Cust
 		customer.Name, customer.RequestsPerSecond)
 }
 
-// WaitForBytes returns once customer, which has a bandwidth, may transfer byteCount bytes.
+// WaitForBytes returns once customer may transfer byteCount bytes. It applies the current bandwidth and not that in
+// customer, which is from the start of the transfer, because all transfers share one token bucket.
 func (limiter *Limiter) WaitForBytes(ctx context.Context, customer access.Customer, byteCount int) error {
-	bucket, _ := limiter.addWaiter(limitKey{Customer: customer.Name, IsBandwidth: true}, customer.BytesPerSecond)
+	bytesPerSecond := limiter.getCustomer(customer.Name).BytesPerSecond
+	if bytesPerSecond == 0 {
+		return nil
+	}
+	bucket, _ := limiter.addWaiter(limitKey{Customer: customer.Name, IsBandwidth: true}, bytesPerSecond)
 	defer limiter.removeWaiter(bucket)
 	return limiter.takeTokens(ctx, bucket, byteCount)
 }

@@ -72,12 +72,27 @@ func (call *call) checkFieldCount() error {
 	for _, values := range request.HTTP.Header {
 		fieldCount += len(values)
 	}
-	if fieldCount <= maxRequestFieldCount {
+	headerSize := measureHeader(request.HTTP)
+	if fieldCount <= maxRequestFieldCount && headerSize <= maxRequestHeaderSize {
 		call.socket.NoteParsedHeader(fieldCount)
 		return nil
 	}
 	// net/http keeps the request while it discards the body and closes the connection.
 	request.HTTP.Header, request.HTTP.Trailer = http.Header{}, nil
 	return apierror.RequestHeaderFieldsTooLarge.Errorf(
-		"the request has %d header fields and parameters, above the maximum of %d", fieldCount, maxRequestFieldCount)
+		"the request has %d header fields and parameters in %d bytes, and the maximum is %d in %d bytes",
+		fieldCount, headerSize, maxRequestFieldCount, maxRequestHeaderSize)
+}
+
+// measureHeader returns the size of the request line and the fields, without optional white space. net/http admits up
+// to 8 KiB more than MaxHeaderBytes, depending on how much it has read ahead.
+func measureHeader(request *http.Request) int {
+	size := len(request.Method) + len(request.RequestURI) + len(request.Proto) + len(request.Host) +
+		len("  \r\nHost:\r\n\r\n")
+	for name, values := range request.Header {
+		for _, value := range values {
+			size += len(name) + len(value) + len(":\r\n")
+		}
+	}
+	return size
 }

@@ -46,9 +46,17 @@ type Configuration struct {
 	Tags       map[string]string `cbor:"4,keyasint,omitempty"`
 	// Encryption applies to the writes that select none.
 	Encryption datakey.Policy `cbor:"260,keyasint,omitzero"`
+	// EncryptionRule has no effect, and requires release.Level5.
+	EncryptionRule EncryptionRule `cbor:"261,keyasint,omitzero"`
 	// These two have no effect. Like Tags, they stay in the root.
 	ObjectOwnership   string             `cbor:"250,keyasint,omitempty"`
 	PublicAccessBlock *PublicAccessBlock `cbor:"251,keyasint,omitempty"`
+}
+
+// EncryptionRule holds the values with which a client has set Configuration.Encryption, so that it reads them back.
+type EncryptionRule struct {
+	KeyID              string `cbor:"1,keyasint,omitempty"`
+	IsBucketKeyEnabled bool   `cbor:"2,keyasint,omitempty"`
 }
 
 // PublicAccessBlock holds the flags of S3's setting.
@@ -106,7 +114,7 @@ func (change ConfigurationChange) ApplyChange(configuration Configuration) (Conf
 	case PublicAccessBlockField:
 		configuration.PublicAccessBlock = change.Values.PublicAccessBlock
 	case EncryptionField:
-		configuration.Encryption = change.Values.Encryption
+		configuration.Encryption, configuration.EncryptionRule = change.Values.Encryption, change.Values.EncryptionRule
 	}
 	if configuration.ObjectLock.IsEnabled && configuration.Versioning != VersioningEnabled {
 		return configuration, ErrInvalidBucketState.Errorf(

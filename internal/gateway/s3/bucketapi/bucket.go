@@ -41,6 +41,9 @@ func (handler Handler) CreateBucket(request *exchange.Request, response *exchang
 		configuration.Versioning = bucketmeta.VersioningEnabled
 		configuration.ObjectLock.IsEnabled = true
 	}
+	if err := handler.checkNewName(request); err != nil {
+		return err
+	}
 	hasOptions := input.LocationConstraint != "" || configuration.ObjectLock.IsEnabled || len(configuration.Tags) > 0
 	err = handler.backend.CreateBucket(request.Context, request.Bucket, configuration)
 	if errors.Is(err, bucketmeta.ErrBucketExists) && !hasOptions {
@@ -52,6 +55,19 @@ func (handler Handler) CreateBucket(request *exchange.Request, response *exchang
 	}
 	response.SetHeader("Location", "/"+request.Bucket)
 	return nil
+}
+
+// checkNewName accepts the reserved name of an existing bucket, which clients create again before they write to it.
+func (handler Handler) checkNewName(request *exchange.Request) error {
+	nameErr := exchange.RejectReservedBucketName(request.Bucket)
+	if nameErr == nil {
+		return nil
+	}
+	err := handler.backend.HeadBucket(request.Context, request.Bucket)
+	if errors.Is(err, bucketmeta.ErrNoSuchBucket) {
+		return nameErr
+	}
+	return err
 }
 
 // HeadBucket serves the S3 operation of that name.

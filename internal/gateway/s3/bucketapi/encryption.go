@@ -1,6 +1,7 @@
 package bucketapi
 
 import (
+	"cmp"
 	"encoding/xml"
 	"slices"
 
@@ -11,6 +12,9 @@ import (
 	"restripe/internal/gateway/s3/xmldoc"
 	"restripe/internal/metadata/bucketmeta"
 )
+
+// maxKeyIDSize is the limit of AWS KMS.
+const maxKeyIDSize = 2048
 
 type encryptionRule struct {
 	Default *struct {
@@ -34,19 +38,26 @@ type encryptionResult struct {
 	BucketKeyEnabled bool   `xml:"Rule>BucketKeyEnabled"`
 }
 
-func parseEncryptionDocument(document []byte) (datakey.Policy, error) {
+func parseEncryptionDocument(document []byte) (values bucketmeta.Configuration, err error) {
 	var request encryptionDocument
 	if err := xmldoc.Decode(document, &request); err != nil {
-		return datakey.Policy{}, err
+		return values, err
 	}
 	if len(request.Rules) != 1 || request.Rules[0].Default == nil || request.Rules[0].Default.SSEAlgorithm == "" {
-		return datakey.Policy{}, apierror.MalformedXML.Errorf("the configuration needs one Rule with an SSEAlgorithm")
+		return values, apierror.MalformedXML.Errorf("the configuration needs one Rule with an SSEAlgorithm")
 	}
 	rule := request.Rules[0]
 	if slices.ContainsFunc(rule.BlockedEncryptionTypes, func(name string) bool { return name != "NONE" }) {
-		return datakey.Policy{}, apierror.NotImplemented.Errorf("BlockedEncryptionTypes is not implemented")
+		return values, apierror.NotImplemented.Errorf("BlockedEncryptionTypes is not implemented")
 	}
-	return sse.ParsePolicy(rule.Default.SSEAlgorithm, rule.Default.KMSMasterKeyID)
+	keyID := rule.Default.KMSMasterKeyID
+	if len(keyID) > maxKeyIDSize {
+		return values, apierror.InvalidArgument.Errorf(
+			"KMSMasterKeyID has %d bytes, above the maximum of %d", len(keyID), maxKeyIDSize)
+	}
+	values.EncryptionRule = bucketmeta.EncryptionRule{KeyID: keyID, IsBucketKeyEnabled: rule.BucketKeyEnabled}
+	values.Encryption, err = sse.ParsePolicy(rule.Default.SSEAlgorithm, keyID)
+	return values, err
 }
 
 // PutBucketEncryption serves the S3 operation of that name.
@@ -55,15 +66,15 @@ func (handler Handler) PutBucketEncryption(request *exchange.Request, _ *exchang
 	if err != nil {
 		return err
 	}
-	policy, err := parseEncryptionDocument(document)
+	values, err := parseEncryptionDocument(document)
 	if err != nil {
 		return err
 	}
 	// A default without a usable key would make every write fail.
-	if _, err := request.Encryption.CreateKey(request.Context, policy); err != nil {
+	if _, err := request.Encryption.CreateKey(request.Context, values.Encryption); err != nil {
 		return err
 	}
-	return handler.changeConfiguration(request, bucketmeta.EncryptionField, bucketmeta.Configuration{Encryption: policy})
+	return handler.changeConfiguration(request, bucketmeta.EncryptionField, values)
 }
 
 // GetBucketEncryption reports the cluster's default for a bucket without one.
@@ -79,7 +90,11 @@ func (handler Handler) GetBucketEncryption(request *exchange.Request, response *
 	if policy.Mode == datakey.Unencrypted {
 		return apierror.NoSuchEncryptionConfiguration.Errorf("bucket %q has no encryption configuration", request.Bucket)
 	}
-	result := encryptionResult{Algorithm: sse.GetAlgorithmName(policy.Mode), KeyID: policy.KeyName}
+	rule := configuration.EncryptionRule
+	result := encryptionResult{
+		Algorithm: sse.GetAlgorithmName(policy.Mode), KeyID: cmp.Or(rule.KeyID, policy.KeyName),
+		BucketKeyEnabled: rule.IsBucketKeyEnabled,
+	}
 	return response.WriteResult("ServerSideEncryptionConfiguration", result)
 }
 

@@ -23,7 +23,19 @@ const (
 
 var bucketNamePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9.-]{1,61}[a-z0-9]$`)
 
-// ValidateBucketName applies the naming rules of S3.
+// reservedNamePattern has the prefixes and suffixes that S3 reserves.
+var reservedNamePattern = regexp.MustCompile(
+	`^(xn--|sthree-|amzn-s3-demo-)|(-s3alias|--ol-s3|\.mrap|--x-s3|--table-s3)$`)
+
+// RejectReservedBucketName applies only to a new bucket, because an earlier release has accepted these names.
+func RejectReservedBucketName(name string) error {
+	if affix := reservedNamePattern.FindString(name); affix != "" {
+		return apierror.InvalidBucketName.Errorf("bucket name %q starts or ends with %q, which S3 reserves", name, affix)
+	}
+	return nil
+}
+
+// ValidateBucketName applies the naming rules of S3, except those of RejectReservedBucketName.
 func ValidateBucketName(name string) error {
 	if !bucketNamePattern.MatchString(name) {
 		return apierror.InvalidBucketName.Errorf(

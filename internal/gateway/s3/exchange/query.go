@@ -38,6 +38,7 @@ func parseQuery(rawQuery string) (url.Values, error) {
 // A repeated header becomes the one value that its signature covers. "a,b" and the pair "a" and "b" have the same
 // signature, so they must have the same effect.
 func MergeQueryHeaders(header http.Header, query url.Values) http.Header {
+	removePlaceholderChecksum(query)
 	header = header.Clone()
 	for name, values := range header {
 		if len(values) > 1 {
@@ -54,6 +55,16 @@ func MergeQueryHeaders(header http.Header, query url.Values) http.Header {
 		delete(query, name)
 	}
 	return header
+}
+
+// removePlaceholderChecksum removes the CRC32 of zero bytes that the AWS SDK for JavaScript adds by default when it
+// presigns an upload, whose body it does not know. Any other checksum in the query is verified.
+func removePlaceholderChecksum(query url.Values) {
+	const valueParameter, algorithmParameter = "x-amz-checksum-crc32", "x-amz-sdk-checksum-algorithm"
+	if query.Get(valueParameter) == "AAAAAA==" && query.Get(algorithmParameter) == "CRC32" {
+		query.Del(valueParameter)
+		query.Del(algorithmParameter)
+	}
 }
 
 // ParseCount returns a non-negative integer parameter, or defaultValue if it is absent or empty.

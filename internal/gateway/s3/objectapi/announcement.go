@@ -48,8 +48,8 @@ func (announcement *versionAnnouncement) beginAttempt(
 	announcement.mutex.Lock()
 	defer announcement.mutex.Unlock()
 	sourceID := getSourceVersionID(source, version)
-	hasSameHeaders := sourceID == announcement.sourceID && encryption.GetPolicy() == announcement.encryption.GetPolicy()
-	if announcement.id != nil && !hasSameHeaders {
+	hasOtherSource := announcement.sourceID != "" && announcement.sourceID != sourceID
+	if announcement.id != nil && (hasOtherSource || encryption.GetPolicy() != announcement.encryption.GetPolicy()) {
 		return errkind.Unavailable.Errorf(
 			"the source version or the encryption of the copy to key %q has changed since its response started",
 			announcement.request.Key)

@@ -38,10 +38,14 @@ func (document retentionDocument) parseRetention(now time.Time, code apierror.Co
 		return bucketmeta.Retention{}, nil
 	}
 	retainUntil, isValid := timestamp.ParseTime(document.RetainUntilDate)
+	if !isValid {
+		// S3 reads a retention date without a time zone as UTC.
+		retainUntil, isValid = timestamp.ParseTime(document.RetainUntilDate + "Z")
+	}
 	var err error
 	switch {
 	case !isValid || !codec.CanEncodeTime(retainUntil):
-		err = code.Errorf("retain-until date %q is not an ISO 8601 time with a time zone", document.RetainUntilDate)
+		err = code.Errorf("retain-until date %q is not an ISO 8601 time", document.RetainUntilDate)
 	case !retainUntil.After(now):
 		err = apierror.InvalidArgument.Errorf("retain-until date %s is not in the future", document.RetainUntilDate)
 	case document.Mode == bucketmeta.Compliance && retainUntil.After(now.AddDate(exchange.MaxRetentionYears, 0, 1)):

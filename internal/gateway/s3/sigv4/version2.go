@@ -74,6 +74,12 @@ var SignedSubresources = []string{
 	"website",
 }
 
+// recentSubresources are the SignedSubresources that botocore does not sign. A signature that omits one equals that of
+// another operation, such as PutObject for PutObjectRetention, so it is never accepted.
+var recentSubresources = []string{
+	"attributes", "encryption", "legal-hold", "ownershipControls", "policyStatus", "publicAccessBlock", "retention",
+}
+
 // IsVersion2 reports whether a request claims Signature Version 2, and no other.
 func IsVersion2(header http.Header, query url.Values) bool {
 	authorization := header.Get("Authorization")
@@ -132,7 +138,17 @@ func VerifyVersion2(
 			}
 		}
 	}
-	return nil, newMismatchError(claims.accessKey)
+	return nil, newVersion2MismatchError(claims.accessKey, query)
+}
+
+func newVersion2MismatchError(accessKey string, query url.Values) error {
+	if index := slices.IndexFunc(recentSubresources, query.Has); index >= 0 {
+		return apierror.SignatureDoesNotMatch.Errorf(
+			"the signature of access key %q does not match; a client whose Version 2 signature omits the parameter %q, "+
+				"such as boto3, needs Signature Version 4 for this operation",
+			accessKey, recentSubresources[index])
+	}
+	return newMismatchError(accessKey)
 }
 
 func parseVersion2Header(header http.Header, query url.Values, now time.Time) (claims version2Claims, err error) {

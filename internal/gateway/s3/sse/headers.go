@@ -98,11 +98,12 @@ func ParsePolicy(algorithm, keyID string) (datakey.Policy, error) {
 		algorithm, aesAlgorithm, kmsAlgorithm)
 }
 
-// parseKeyName accepts NAME, alias/NAME, and the ARN of a key or an alias.
+// parseKeyName accepts NAME, alias/NAME, the ARN of a key or an alias, and MinIO's arn:aws:kms:NAME.
 func parseKeyName(keyID string) string {
 	if fields := strings.SplitN(keyID, ":", 6); len(fields) == 6 && fields[0] == "arn" {
 		keyID = strings.TrimPrefix(fields[5], "key/")
 	}
+	keyID = strings.TrimPrefix(keyID, "arn:aws:kms:")
 	if name := strings.TrimPrefix(keyID, "alias/"); name != "aws/s3" {
 		return name
 	}
