@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/admin/backup"
+	"restripe/internal/admin/dataadmin"
 	"restripe/internal/admin/keyadmin"
 	"restripe/internal/base/keyring"
 	"restripe/internal/config"
@@ -137,6 +138,8 @@ func TestEncryption(t *testing.T) {
 	run.checkWritesAndCopies(modes)
 	run.checkRefusals()
 	run.checkDefaults()
+	run.checkDefaultOfDeletedBucket()
+	run.checkRowRanges(fmt.Sprint("s3/", 5*mebibyte+3000))
 	run.checkAWSCommands()
 	run.checkUsage()
 	firstBackup := run.checkDisksAndBackup()
@@ -161,6 +164,36 @@ func (run *encryptionRun) checkWritesAndCopies(modes []encryptionMode) {
 	newKey := encryptionMode{option: newCustomerEncryption(run.t, make([]byte, 32)), headers: "AES256"}
 	run.copyObject("s3/to-customer", "s3/to-customer", newKey)
 	run.verifyEncryptedObjects()
+}
+
+// F820 and F830.
+func (run *encryptionRun) checkDefaultOfDeletedBucket() {
+	const bucket = "recreated"
+	t, ctx, first, second := run.t, run.t.Context(), run.key.gateways[0], run.key.gateways[1]
+	require.NoError(t, first.MakeBucket(ctx, bucket, minio.MakeBucketOptions{}))
+	for _, keyID := range []string{"arn:aws:kms:us-east-1:1:key/archive", "arn:aws:kms:archive"} {
+		configuration := sse.NewConfigurationSSEKMS(keyID)
+		require.NoError(t, first.SetBucketEncryption(ctx, bucket, configuration))
+		stored, err := second.GetBucketEncryption(ctx, bucket)
+		require.NoError(t, err)
+		require.Equal(t, configuration.Rules, stored.Rules)
+	}
+	require.NoError(t, first.RemoveBucket(ctx, bucket))
+	require.NoError(t, first.MakeBucket(ctx, bucket, minio.MakeBucketOptions{}))
+	require.NoError(t, putText(ctx, second, bucket, "key"))
+	require.NoError(t, second.RemoveObject(ctx, bucket, "key", minio.RemoveObjectOptions{}))
+	require.NoError(t, second.RemoveBucket(ctx, bucket))
+}
+
+// F818.
+func (run *encryptionRun) checkRowRanges(key string) {
+	output := run.runAdminCommand("object", "locate", encryptedBucket, key, "--json")
+	var endOffset int64
+	for _, row := range decodeJSON[dataadmin.ObjectLocation](run.t, output).Rows {
+		require.Equal(run.t, endOffset, row.Offset)
+		endOffset += row.Length
+	}
+	require.EqualValues(run.t, len(run.objects[key].content), endOffset)
 }
 
 func (run *encryptionRun) checkRefusals() {

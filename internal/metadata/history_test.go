@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/base/errkind"
-	"restripe/internal/base/knownbug"
 	"restripe/internal/metadata/bucketmeta"
 	"restripe/internal/tablet"
 )
@@ -453,10 +452,17 @@ func TestCommitUsesProposedVersionID(t *testing.T) {
 		require.Equal(t, id, current.Object.VersionID)
 	}
 
+	requireNullVersion := func() {
+		_, err := runView(f, getObject, GetRequest{ObjectAddress: ObjectAddress{f.bucket, "key"}, VersionID: NullVersion})
+		require.NoError(t, err)
+	}
+
 	require.Empty(t, proposeID())
+	require.ErrorIs(t, commitWithID(newVersionID(1)), errkind.Unavailable, "the ID is from a former bucket")
 	requireCommit("")
 	setVersioning(bucketmeta.VersioningEnabled)
-	require.ErrorIs(t, commitWithID(""), errkind.Unavailable)
+	require.NoError(t, commitWithID(""))
+	requireNullVersion()
 
 	first, overtaken, last := proposeID(), proposeID(), proposeID()
 	f.putObject("key", 1)
@@ -470,7 +476,8 @@ func TestCommitUsesProposedVersionID(t *testing.T) {
 
 	beforeSuspension := proposeID()
 	setVersioning(bucketmeta.VersioningSuspended)
-	require.ErrorIs(t, commitWithID(beforeSuspension), errkind.Unavailable)
+	requireCommit(beforeSuspension)
+	requireNullVersion()
 }
 
 func TestProposedIDsThatCommitInReverseOrderStayAddressable(t *testing.T) {
@@ -545,5 +552,7 @@ func TestLongCopyCommitsAfterChangeOfVersioning(t *testing.T) {
 		BodyRequest: BodyRequest{ContentAddress: f.newAddress("key")},
 		Condition:   WriteCondition{ProposedID: &id},
 	}
-	knownbug.ExpectFailure(t, "F113", applyUpdate(f, commitObject, request))
+	result, err := runUpdate(f, commitObject, request)
+	require.NoError(t, err)
+	require.True(t, result.VersionID.encodesSequence(1), "version ID %q", result.VersionID)
 }

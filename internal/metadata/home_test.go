@@ -32,6 +32,7 @@ func TestForeignContentRaces(t *testing.T) {
 		"earlier fence": testEarlierFence, "expiry of copies": testExpiryOfCopies, "late handover": testLateHandover,
 		"release before commit": testReleaseBeforeCommit, "snapshot of an earlier assembly": testSnapshotOfEarlierAssembly,
 		"recount after a transfer": testRecountAfterTransfer, "collection of an abandoned body": testAbandonedBody,
+		"repetition after a release": testRepetitionAfterRelease, "repetition after an abort": testRepetitionAfterAbort,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -169,6 +170,44 @@ func testReleaseBeforeCommit(s *homeScript) {
 	s.requireWholeVersion(s.home.takeSnapshot(), found.Object, nil)
 	s.home.collectGarbage(getFutureTime())
 	s.deliverToHome(skipPause, 2, 1)
+}
+
+// repeatOnHome repeats the completion with parts[index] alone.
+func (s *homeScript) repeatOnHome(index int) (Object, error) {
+	request := CompleteUploadRequest{ContentAddress: s.upload}
+	request.Parts = []PartReference{{Number: index + 1, ETag: s.parts[index].Part.ETag}}
+	return runView(s.tablets[s.upload.Content.GetUploadHome()], repeatDecidedCompletion, request)
+}
+
+// The releaseMessage overtakes the commitMessage.
+func testRepetitionAfterRelease(s *homeScript) {
+	s.completePart(1)
+	s.transferKey(skipPause, "a", 3)
+	found, err := s.tablets[3].getObject("a")
+	require.NoError(s.t, err)
+	require.NoError(s.t, s.deleteVersion(3, s.upload.ObjectAddress))
+	_, err = s.repeatOnHome(1)
+	require.ErrorIs(s.t, err, ErrUndecided)
+	_, err = s.repeatOnHome(0)
+	require.ErrorIs(s.t, err, ErrNoSuchUpload)
+	for _, sender := range []tablet.ID{3, 2} {
+		s.deliverToHome(skipPause, sender, 1)
+		repeated, err := s.repeatOnHome(1)
+		require.NoError(s.t, err)
+		require.NotEmpty(s.t, repeated.VersionID)
+		require.Equal(s.t, []any{found.Object.ETag, found.Object.VersionID}, []any{repeated.ETag, repeated.VersionID})
+	}
+}
+
+func testRepetitionAfterAbort(s *homeScript) {
+	_, err := s.preparePart(s.takeFence(), 0)
+	require.NoError(s.t, err)
+	require.NoError(s.t, applyUpdate(s.owner, abortUpload, s.upload))
+	_, err = s.repeatOnHome(0)
+	require.ErrorIs(s.t, err, ErrUndecided)
+	s.deliverToHome(skipPause, 2, 1)
+	_, err = s.repeatOnHome(0)
+	require.ErrorIs(s.t, err, ErrNoSuchUpload)
 }
 
 func testSnapshotOfEarlierAssembly(s *homeScript) {

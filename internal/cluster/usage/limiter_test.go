@@ -70,6 +70,7 @@ func TestLimitsHoldAcrossGateways(t *testing.T) {
 				var tasks sync.WaitGroup
 				limiters, rates := startLimiters(ctx, &tasks, test.isRootDown), make([]float64, len(test.pauses))
 				for index, pause := range test.pauses {
+					limiters[index].getCustomer = func(string) access.Customer { return customer }
 					tasks.Go(func() {
 						for clock.Sleep(ctx, pause) == nil && wait(limiters[index], ctx) == nil {
 							rates[index] += 1.0 / seconds
@@ -109,5 +110,26 @@ func TestExcessRequestsAreRefusedAndDelayNoOtherCustomer(t *testing.T) {
 		require.InDelta(t, 2*maxWaitingRequests-20, refusedCount.Load(), 2)
 		time.Sleep(2 * idleTimeout)
 		require.Empty(t, limiter.measureDemands())
+	})
+}
+
+// F833.
+func TestRunningTransferFollowsTheCurrentBandwidth(t *testing.T) {
+	const pieceBytes, pieceCount = 1000, 1000
+	synctest.Test(t, func(t *testing.T) {
+		atStart := access.Customer{Name: "alice", BytesPerSecond: pieceBytes}
+		current := atStart
+		limiter := &Limiter{
+			buckets: map[limitKey]*tokenBucket{}, countGateways: func() int { return 1 },
+			getCustomer: func(string) access.Customer { return current },
+		}
+		for _, test := range []struct{ piecesPerSecond, expectedSeconds int64 }{{1, 1000}, {100, 10}, {10, 100}, {0, 0}} {
+			current.BytesPerSecond = test.piecesPerSecond * pieceBytes
+			startedAt := time.Now()
+			for range pieceCount {
+				require.NoError(t, limiter.WaitForBytes(t.Context(), atStart, pieceBytes))
+			}
+			require.InDelta(t, test.expectedSeconds, time.Since(startedAt).Seconds(), 2)
+		}
 	})
 }

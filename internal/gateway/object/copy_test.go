@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/base/datakey"
 	"restripe/internal/gateway/object"
 	"restripe/internal/metadata"
 	"restripe/internal/metadata/bucketmeta"
@@ -56,6 +57,46 @@ func TestCopyToSameKey(t *testing.T) {
 	t.Run("NoncurrentVersion", func(t *testing.T) { testCopyRestoresNoncurrentVersion(t, c) })
 	t.Run("Checksum", func(t *testing.T) { testChecksumChangeKeepsETag(t, c) })
 	t.Run("UnmodifiedSince", func(t *testing.T) { testSourceDateIsCheckedAtCommit(t, c) })
+	for _, versioning := range []bucketmeta.Versioning{bucketmeta.Unversioned, bucketmeta.VersioningEnabled} {
+		t.Run("ConcurrentWrite"+string(versioning), func(t *testing.T) { testCopyFollowsConcurrentWrite(t, c, versioning) })
+	}
+	t.Run("OutdatedDefault", func(t *testing.T) { testRequestWithoutBodyFollowsDefaultEncryption(t, c) })
+}
+
+// L40.
+func testCopyFollowsConcurrentWrite(t *testing.T, c *testCluster, versioning bucketmeta.Versioning) {
+	g := c.createS3Bucket(t)
+	require.NoError(t, g.changeVersioning(versioning))
+	require.NoError(t, g.putBytes("key", []byte("old")))
+	var written metadata.Object
+	g.backend.beforeWrite.Store(new(func() {
+		var err error
+		written, err = g.putBody("key", newBody([]byte("new")), metadata.WriteCondition{})
+		assert.NoError(t, err)
+	}))
+	response := g.requireStatus(http.StatusOK, http.MethodPut, "key", map[string]string{
+		"x-amz-copy-source": g.bucket + "/key", "x-amz-metadata-directive": "REPLACE", "x-amz-meta-state": "copied",
+	}, "")
+	require.EqualValues(t, written.VersionID, response.header.Get("x-amz-copy-source-version-id"))
+	g.requireBytes("key", nil, []byte("new"))
+	require.Equal(t, "copied", g.getCurrentVersion().Attributes.Headers["x-amz-meta-state"])
+}
+
+// The gateways of this test are not in the map, so no eviction reaches them.
+func testRequestWithoutBodyFollowsDefaultEncryption(t *testing.T, c *testCluster) {
+	g, other := c.createS3Bucket(t), c.startGateway(t)
+	require.NoError(t, g.putBytes("source", []byte("text")))
+	changeDefault := func(mode datakey.Mode) {
+		require.NoError(t, other.ChangeConfiguration(g.ctx, g.bucket, bucketmeta.ConfigurationChange{
+			Field: bucketmeta.EncryptionField, Values: bucketmeta.Configuration{Encryption: datakey.Policy{Mode: mode}},
+		}))
+	}
+	changeDefault(datakey.ModeS3)
+	response := g.requireStatus(http.StatusOK, http.MethodPut, "key", map[string]string{"x-amz-copy-source": g.bucket + "/source"}, "")
+	require.Equal(t, "AES256", response.header.Get(encryptionHeader))
+	changeDefault(datakey.ModeKMS)
+	response = g.requireStatus(http.StatusOK, http.MethodPost, "key?uploads", nil, "")
+	require.Equal(t, "aws:kms", response.header.Get(encryptionHeader))
 }
 
 func (g *s3Gateway) copyVersion(expectedStatus int, id metadata.VersionID, concurrentOperation func()) {
@@ -87,16 +128,18 @@ func testNullVersionCopyUndoesNothing(t *testing.T, c *testCluster, versioning b
 	require.NoError(t, g.changeVersioning(versioning))
 	require.NoError(t, g.putBytes("key", []byte("old")))
 
-	g.copyVersion(http.StatusServiceUnavailable, metadata.NullVersion, func() { assert.NoError(t, g.putBytes("key", []byte("new"))) })
+	g.copyVersion(http.StatusOK, metadata.NullVersion, func() { assert.NoError(t, g.putBytes("key", []byte("new"))) })
 	g.requireBytes("key", nil, []byte("new"))
 
 	g.copyVersion(http.StatusOK, metadata.NullVersion, func() { g.assertTagChange("", tags) })
 	require.Equal(t, tags, g.getCurrentVersion().Attributes.Tags)
 
-	g.backend.beforeWrite.Store(new(func() { g.assertVersionRemoval("") }))
-	response, err := g.sendRequest(http.MethodPut, "key", map[string]string{"x-amz-copy-source": g.bucket + "/key?versionId=null"}, "")
-	require.NoError(t, err)
-	require.Contains(t, []int{http.StatusNotFound, http.StatusServiceUnavailable}, response.status)
+	// In a suspended bucket, the deletion makes the null version a delete marker, which is no valid source.
+	expectedStatus := http.StatusNotFound
+	if versioning == bucketmeta.VersioningSuspended {
+		expectedStatus = http.StatusBadRequest
+	}
+	g.copyVersion(expectedStatus, metadata.NullVersion, func() { g.assertVersionRemoval("") })
 	g.requireStatus(http.StatusNotFound, http.MethodGet, "key", nil, "")
 }
 
@@ -116,7 +159,7 @@ func testCopyRestoresNoncurrentVersion(t *testing.T, c *testCluster) {
 	require.Equal(t, tags, g.getCurrentVersion().Attributes.Tags)
 
 	// A write that follows the removal of the source does not.
-	g.copyVersion(http.StatusServiceUnavailable, firstID, func() {
+	g.copyVersion(http.StatusNotFound, firstID, func() {
 		g.assertVersionRemoval(firstID)
 		assert.NoError(t, g.putBytes("key", []byte("third")))
 	})

@@ -12,6 +12,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/signer"
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/base/datakey"
 	"restripe/internal/cluster/access"
 	"restripe/internal/gateway/object"
 	"restripe/internal/gateway/s3"
@@ -54,6 +55,21 @@ func (keys unrestrictedKeyStore) FetchKey(ctx context.Context, accessKey string)
 	return keys.GetKey(ctx, accessKey)
 }
 
+const encryptionHeader = "x-amz-server-side-encryption"
+
+// zeroKeyVault wraps every data key with the zero secret.
+type zeroKeyVault struct{}
+
+func (zeroKeyVault) GetDefaultPolicy() datakey.Policy { return datakey.Policy{} }
+
+func (zeroKeyVault) CreateDataKey(_ context.Context, policy datakey.Policy) (*datakey.Key, error) {
+	return datakey.GenerateKey(policy, 1, datakey.Secret{}), nil
+}
+
+func (zeroKeyVault) OpenDataKey(_ context.Context, envelope *datakey.Envelope) (*datakey.Key, error) {
+	return envelope.OpenKey(datakey.Secret{})
+}
+
 // s3Gateway is a gateway that also serves the S3 API.
 type s3Gateway struct {
 	*gateway
@@ -74,7 +90,7 @@ func (c *testCluster) createS3Bucket(t *testing.T) *s3Gateway {
 func (g *gateway) startS3Server(backend s3.Backend) *httptest.Server {
 	server := httptest.NewUnstartedServer(nil)
 	server.Listener = httpconn.NewListener(server.Listener)
-	server.Config = s3.NewServer(backend, s3.Options{Keys: unrestrictedKeyStore{}, GetTime: g.cluster.SyncTime})
+	server.Config = s3.NewServer(backend, s3.Options{Keys: unrestrictedKeyStore{}, Vault: zeroKeyVault{}, GetTime: g.cluster.SyncTime})
 	server.Start()
 	g.t.Cleanup(server.Close)
 	return server

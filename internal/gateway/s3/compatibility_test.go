@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/base/checksum"
+	"restripe/internal/gateway/s3/apierror"
 )
 
 // SDKs search responses for these literal bytes.
@@ -73,5 +74,49 @@ func TestEveryChecksumAlgorithmIsVerifiedAndStored(t *testing.T) {
 			response := fixture.requireStatus(http.StatusOK, request)
 			assert.Equal(t, request.checksumValue, response.header.Get(request.checksumName))
 		}
+	}
+}
+
+// F835.
+func TestOnlyThePlaceholderChecksumInAQueryIsIgnored(t *testing.T) {
+	const algorithm = "&x-amz-sdk-checksum-algorithm=CRC32"
+	fixture := newFixture(t)
+	for _, target := range []string{"/bucket/key?x-id=PutObject", fixture.createUpload("key") + "&partNumber=1"} {
+		request := rawRequest{method: http.MethodPut, body: newContent}
+		request.target = target + "&x-amz-checksum-crc32=AAAAAA%3D%3D" + algorithm
+		fixture.requireStatus(http.StatusOK, request)
+		for _, parameters := range []string{"AAAAAA%3D%3D", "AAAAAQ%3D%3D" + algorithm} {
+			request.target = target + "&x-amz-checksum-crc32=" + parameters
+			fixture.requireError(apierror.BadDigest, request)
+		}
+	}
+	fixture.requireContent("key", newContent)
+}
+
+// F839.
+func TestReservedBucketNameIsRefusedUnlessTheBucketExists(t *testing.T) {
+	fixture := newFixture(t)
+	for _, name := range []string{
+		"xn--a", "sthree-a", "amzn-s3-demo-a", "a-s3alias", "a--ol-s3", "a.mrap", "a--x-s3", "a--table-s3",
+	} {
+		creation := rawRequest{method: http.MethodPut, target: "/" + name}
+		fixture.requireError(apierror.InvalidBucketName, creation)
+		fixture.requireStatus(http.StatusOK, rawRequest{method: http.MethodPut, target: "/a" + name + "a"})
+		fixture.backend.buckets[name] = map[string]memoryObject{}
+		fixture.requireStatus(http.StatusOK, creation)
+		fixture.requireStatus(http.StatusOK, rawRequest{method: http.MethodPut, target: "/" + name + "/key"})
+	}
+}
+
+// F839.
+func TestHeaderSizeLimitIsExact(t *testing.T) {
+	fixture := newFixture(t)
+	head, _ := rawRequest{method: http.MethodGet, target: "/bucket"}.encodeRequest()
+	for size, expectedStatus := range map[int]int{
+		64 << 10: http.StatusOK, 64<<10 + 1: http.StatusRequestHeaderFieldsTooLarge,
+	} {
+		padding := "padding:" + strings.Repeat("x", size-len(head)-len("padding:\r\n")) + "\r\n"
+		response := fixture.sendBytes(http.MethodGet, strings.Replace(head, "\r\n", "\r\n"+padding, 1))
+		assert.Equal(t, expectedStatus, response.status, "%d bytes", size)
 	}
 }

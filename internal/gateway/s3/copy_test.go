@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -16,11 +17,13 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/base/datakey"
 	"restripe/internal/base/errkind"
 	"restripe/internal/cluster/access"
 	"restripe/internal/gateway/object"
 	"restripe/internal/gateway/s3/apierror"
 	"restripe/internal/gateway/s3/exchange"
+	"restripe/internal/gateway/s3/sse"
 	"restripe/internal/gateway/s3/xmldoc"
 	"restripe/internal/metadata"
 )
@@ -276,4 +279,71 @@ func TestLongCopyReportsItsVersionID(t *testing.T) {
 			require.EqualValues(t, expected, response.header.Get("x-amz-version-id"))
 		})
 	}
+}
+
+// outdatedBackend takes transferTime for each write, and replaces the source before it refuses the first ones.
+type outdatedBackend struct {
+	*memoryBackend
+	transferTime time.Duration
+	refusalCount *atomic.Int64
+	// newSourceID is the version ID of the replaced source.
+	newSourceID metadata.VersionID
+}
+
+func (backend outdatedBackend) PutObject(ctx context.Context, request object.PutRequest) (metadata.Object, error) {
+	time.Sleep(backend.transferTime)
+	request.BeginCommit()
+	if backend.refusalCount.Add(-1) < 0 {
+		return backend.memoryBackend.PutObject(ctx, request)
+	}
+	source := newMemoryObject([]byte(newContent))
+	source.VersionID = backend.newSourceID
+	backend.buckets[testBucket]["source"] = source
+	return metadata.Object{}, metadata.ErrSourceChanged
+}
+
+// F819, L40 and F1302. timeoutReader requires that the attempts of a copy share the timer of its white space.
+func TestLongCopyReportsWhatItsLastAttemptHasStored(t *testing.T) {
+	const shortTime, longTime = expectedKeepAliveInterval * 9 / 10, expectedKeepAliveInterval * 3 / 2
+	for name, test := range map[string]struct {
+		transferTime                  time.Duration
+		refusalCount                  int64
+		newSourceID, expectedSourceID metadata.VersionID
+		expectedStatus                int
+	}{
+		"one attempt":                       {longTime, 0, "", "first", http.StatusOK},
+		"new source before the headers":     {shortTime, 1, "second", "second", http.StatusOK},
+		"same source ID after the headers":  {longTime, 1, "first", "first", http.StatusOK},
+		"other source ID after the headers": {longTime, 1, "second", "first", http.StatusServiceUnavailable},
+		"endless changes":                   {longTime, 1000, "first", "first", http.StatusServiceUnavailable},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			backend := outdatedBackend{newMemoryBackend(), test.transferTime, &atomic.Int64{}, test.newSourceID}
+			backend.refusalCount.Store(test.refusalCount)
+			source := newMemoryObject([]byte(oldContent))
+			source.VersionID = "first"
+			backend.buckets[testBucket] = map[string]memoryObject{"source": source}
+			outcomes, options := make(chan Outcome, 1), testOptions
+			options.Observe, options.Vault = func(outcome Outcome) { outcomes <- outcome }, zeroKeyVault{}
+			connection := connectWithPipe(t, NewServer(backend, options))
+			head, _ := newCopyRequest("/bucket/key", headers{"x-amz-server-side-encryption": "AES256"}).encodeRequest()
+			writeText(t, connection, head)
+			response := readResponse(timeoutReader{connection}, http.MethodPut)
+			require.NoError(t, response.err, name)
+			require.Equal(t, http.StatusOK, response.status, name)
+			require.Equal(t, test.expectedStatus == http.StatusOK, strings.Contains(response.body, "<CopyObjectResult"), name)
+			require.Equal(t, "AES256", response.header.Get("x-amz-server-side-encryption"), name)
+			require.EqualValues(t, test.expectedSourceID, response.header.Get("x-amz-copy-source-version-id"), name)
+			require.Equal(t, test.expectedStatus, (<-outcomes).Status, name)
+		})
+	}
+}
+
+// zeroKeyVault wraps every data key with the zero secret, and opens none.
+type zeroKeyVault struct{ sse.Vault }
+
+func (zeroKeyVault) GetDefaultPolicy() datakey.Policy { return datakey.Policy{} }
+
+func (zeroKeyVault) CreateDataKey(_ context.Context, policy datakey.Policy) (*datakey.Key, error) {
+	return datakey.GenerateKey(policy, 1, datakey.Secret{}), nil
 }

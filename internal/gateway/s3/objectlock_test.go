@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"restripe/internal/gateway/s3/apierror"
 	"restripe/internal/gateway/s3/exchange"
 )
@@ -28,4 +30,19 @@ func TestComplianceRetentionIsBounded(t *testing.T) {
 	} {
 		fixture.requireError(apierror.InvalidArgument, request)
 	}
+}
+
+// F840.
+func TestRetentionDateWithoutTimeZoneIsUTC(t *testing.T) {
+	fixture, expected := newFixture(t), time.Now().UTC().AddDate(1, 0, 0).Truncate(time.Second)
+	request := rawRequest{method: http.MethodPut, target: "/bucket/key", headers: headers{exchange.LockModeHeader: "GOVERNANCE"}}
+	for _, layout := range []string{"2006-01-02T15:04:05", "2006-01-02T15:04:05.000"} {
+		request.headers[exchange.RetainUntilHeader] = expected.Format(layout)
+		fixture.requireStatus(http.StatusOK, request)
+		stored, err := fixture.backend.findObject(testBucket, "key")
+		require.NoError(t, err)
+		require.Equal(t, expected, stored.Attributes.Retention.RetainUntil)
+	}
+	request.headers[exchange.RetainUntilHeader] = expected.Format(time.DateOnly)
+	fixture.requireError(apierror.InvalidArgument, request)
 }

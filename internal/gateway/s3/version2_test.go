@@ -192,3 +192,13 @@ func TestRepeatedHeaderHasOnlyTheEffectThatWasSigned(t *testing.T) {
 	require.Equal(t, http.StatusOK, status, body)
 	fixture.requireContent("copy", "signed content")
 }
+
+// F834. Like boto3, the test signs the request without its subresource.
+func TestVersion2SignatureWithoutItsSubresourceNamesTheCause(t *testing.T) {
+	fixture := newOverwriteFixture(t)
+	request := signer.SignV2(*fixture.newHTTPRequest(http.MethodGet, "/bucket/key", ""), testAccessKey, testSecretKey, false)
+	request.URL.RawQuery = "retention"
+	status, body := fixture.sendHTTPRequest(request)
+	require.Equal(t, http.StatusForbidden, status)
+	require.Contains(t, body, "needs Signature Version 4")
+}
