@@ -180,7 +180,9 @@ func (run *encryptionRun) checkDefaultOfDeletedBucket() {
 	}
 	require.NoError(t, first.RemoveBucket(ctx, bucket))
 	require.NoError(t, first.MakeBucket(ctx, bucket, minio.MakeBucketOptions{}))
-	require.NoError(t, putText(ctx, second, bucket, "key"))
+	// The client cannot repeat a request whose body is no io.Seeker.
+	body := io.MultiReader(strings.NewReader("x"))
+	require.NoError(t, keepError(second.PutObject(ctx, bucket, "key", body, 1, "", "", minio.PutObjectOptions{})))
 	require.NoError(t, second.RemoveObject(ctx, bucket, "key", minio.RemoveObjectOptions{}))
 	require.NoError(t, second.RemoveBucket(ctx, bucket))
 }

@@ -159,15 +159,23 @@ func testAbandonedBody(s *homeScript) {
 	require.Len(s.t, listRows(s.t, s.home.takeSnapshot(), volumemeta.ExtentTable), len(s.parts))
 }
 
-func testReleaseBeforeCommit(s *homeScript) {
+// completeAndRemoveVersion leaves the commitMessage in tablet 2, and the releaseMessage in tablet 3.
+func (s *homeScript) completeAndRemoveVersion() Object {
 	s.completePart(1)
 	s.transferKey(skipPause, "a", 3)
 	found, err := s.tablets[3].getObject("a")
 	require.NoError(s.t, err)
-	require.NoError(s.t, s.deleteVersion(3, s.upload.ObjectAddress))
+	targets := []DeleteTarget{{Key: "a", VersionID: found.Object.VersionID}}
+	require.NoError(s.t, applyUpdate(s.tablets[3], deleteObjects, DeleteRequest{s.bucket.ID, targets}))
+	delete(s.versions, "a")
+	return found.Object
+}
+
+func testReleaseBeforeCommit(s *homeScript) {
+	removed := s.completeAndRemoveVersion()
 	s.deliverToHome(skipPause, 3, 1)
 	// A reader has found the version before its deletion.
-	s.requireWholeVersion(s.home.takeSnapshot(), found.Object, nil)
+	s.requireWholeVersion(s.home.takeSnapshot(), removed, nil)
 	s.home.collectGarbage(getFutureTime())
 	s.deliverToHome(skipPause, 2, 1)
 }
@@ -181,12 +189,8 @@ func (s *homeScript) repeatOnHome(index int) (Object, error) {
 
 // The releaseMessage overtakes the commitMessage.
 func testRepetitionAfterRelease(s *homeScript) {
-	s.completePart(1)
-	s.transferKey(skipPause, "a", 3)
-	found, err := s.tablets[3].getObject("a")
-	require.NoError(s.t, err)
-	require.NoError(s.t, s.deleteVersion(3, s.upload.ObjectAddress))
-	_, err = s.repeatOnHome(1)
+	removed := s.completeAndRemoveVersion()
+	_, err := s.repeatOnHome(1)
 	require.ErrorIs(s.t, err, ErrUndecided)
 	_, err = s.repeatOnHome(0)
 	require.ErrorIs(s.t, err, ErrNoSuchUpload)
@@ -195,7 +199,7 @@ func testRepetitionAfterRelease(s *homeScript) {
 		repeated, err := s.repeatOnHome(1)
 		require.NoError(s.t, err)
 		require.NotEmpty(s.t, repeated.VersionID)
-		require.Equal(s.t, []any{found.Object.ETag, found.Object.VersionID}, []any{repeated.ETag, repeated.VersionID})
+		require.Equal(s.t, []any{removed.ETag, removed.VersionID}, []any{repeated.ETag, repeated.VersionID})
 	}
 }
 

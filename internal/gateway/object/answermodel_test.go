@@ -97,7 +97,7 @@ func (history *uploadHistory) completeUpload() {
 }
 
 func (history *uploadHistory) readAndRemoveVersion() {
-	response, _ := history.recordAnswer(http.StatusOK, http.MethodGet, history.key+"?partNumber=1", nil, "")
+	response, _ := history.recordAnswer(http.StatusPartialContent, http.MethodGet, history.key+"?partNumber=1", nil, "")
 	history.recordAnswer(http.StatusOK, http.MethodGet, history.key+"?attributes",
 		map[string]string{"x-amz-object-attributes": "ETag,Checksum,ObjectParts,ObjectSize"}, "")
 	target := history.key + "?versionId=" + cmp.Or(response.header.Get("x-amz-version-id"), "null")

@@ -207,6 +207,6 @@ func testChecksumChangeKeepsETag(t *testing.T, c *testCluster) {
 	require.Equal(t, string(data[partSize:]), g.requireStatus(http.StatusPartialContent, http.MethodGet, "key?partNumber=2", nil, "").body)
 
 	g.backend.beforeWrite.Store(new(func() { assert.NoError(t, g.putBytes("key", []byte("new"))) }))
-	g.requireStatus(http.StatusServiceUnavailable, http.MethodPut, "key", headers, "")
-	require.Zero(t, g.getCurrentVersion().Checksum)
+	g.requireStatus(http.StatusOK, http.MethodPut, "key", headers, "")
+	require.Equal(t, minio.ChecksumSHA256.EncodeToString([]byte("new")), g.getCurrentVersion().Checksum.Value)
 }
