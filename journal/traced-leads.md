@@ -9,4 +9,4 @@ Each was traced by reading the code and its tests. None was reproduced.
 | [F289](bugs/f289-healthy-before-any-snapshot.md): the final checks of `gc --wait` use the last reply of a silent node | The promise covers nodes that are up, and the command awaits a sweep of each. No deletion or removal depends on those checks |
 | [F305](bugs/f305-two-addresses-admit-a-removal-and-a-merge.md): a late node counts until it is marked down, and a host may have three addresses | Both come from taking an address for a host. A declared `host` ends them. Without one, a host counts twice while only some of its nodes have the new address |
 | [F187](bugs/f187-other-stripe-is-not-repaired.md): a lost parity slot beside a blocked stripe | A stripe is blocked only after 4 faults. The other stripe's parity is rebuilt even then: `TestLostParityIsRebuiltBesideABlockedStripe` |
-| [F113](bugs/f113-concurrent-long-copies.md): a change of versioning fails a long copy | The commit writes nothing, and the client gets a retryable error. Committing would contradict the version ID that it has received, so the refusal stays |
+| [F113](bugs/f113-concurrent-long-copies.md): a change of versioning fails a long copy | The commit writes nothing, and the client gets a retryable error. It was fixed later |

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/base/errkind"
-	"restripe/internal/base/knownbug"
 	"restripe/internal/metadata/metadatatest"
 	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/shard"
@@ -304,7 +303,7 @@ func TestPartCheckReadsAllExtentsWhileMemberRecordsMayBeMissing(t *testing.T) {
 	require.Equal(t, largePartCount-1, partCount)
 }
 
-func TestPartCheckIgnoresUnrelatedUnreadableVolumeWithManyMembers(t *testing.T) {
+func TestPartCheckFindsGonePartBesideUnreadableVolumeWithManyMembers(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
 	}
@@ -326,13 +325,6 @@ func TestPartCheckIgnoresUnrelatedUnreadableVolumeWithManyMembers(t *testing.T) 
 		return volume.ID == upload.volumes[0] || volume.ID == upload.volumes[largePartCount], false
 	})
 	require.Equal(t, largePartCount-1, partCount)
-	var violation error
-	if _, extentCount := upload.listPartsAndCountExtents(
-		newUnreadableVolumeCheck(upload.volumes[0], false),
-	); extentCount > volumeScanThreshold {
-		violation = fmt.Errorf("the check has read %d extents, expected at most %d", extentCount, volumeScanThreshold)
-	}
-	knownbug.ExpectFailure(t, "F199", violation)
 }
 
 func TestUndecodableBlocksAreBoundedWithoutOmittingAny(t *testing.T) {

@@ -10,5 +10,6 @@
 Changing the node's answer was rejected: a disk that is only read-only still has good blocks, and a reader searches for those only in a source that reports corruption.
 
 **Cost, and what remains.** None. Until the next probe has marked the nodes down, about a second, the status is still 500.
+That is a limit: it needs 4 failed disks, which is beyond the tolerance, and before the probe a failed disk cannot be told from bad sectors. Clients retry both statuses.
 
 **Test.** `TestReadThatNeedsFailedDisksIsUnavailable`.

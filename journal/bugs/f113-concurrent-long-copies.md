@@ -14,8 +14,9 @@ Inserting it below the newer version was rejected: listings would then show an o
 **A remainder.** A listing that continued from the ID of such a version after its deletion skipped the versions that had committed before it with higher IDs.
 The record in `z` now stays until the key has no version left, which costs one more scan when a key's last version is removed. The format is the same.
 
-**What remains.** A change of the bucket's versioning still fails a long copy with a retryable error. That change takes effect at one instant, so
-the commit would have to contradict either it or the header that has been sent. Making the change wait for running copies would let one client block it without a limit.
-`TestLongCopyCommitsAfterChangeOfVersioning` is expected to fail.
+**A change of versioning** after the headers also failed a long copy. Making the change wait for running copies would let one client block it without a limit.
+Now the version gets an ID if the state at the headers or the one at the commit gives it one. So it replaces no null version that either state would keep, and an ID that the client has received is right.
+The cost: after `Enabled`, the response lacks the new ID, and after `Suspended`, the bucket has one more version than a later write would leave.
+`TestLongCopyCommitsAfterChangeOfVersioning` was an expected failure. `TestCommitUsesProposedVersionID` required both refusals, and now requires the commits and the null version.
 
 **Tests.** `TestProposedIDsThatCommitInReverseOrderStayAddressable`, also for that listing. `TestCommitUsesProposedVersionID` required the refusal, and now requires the commit.

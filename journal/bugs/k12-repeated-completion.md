@@ -13,6 +13,9 @@ the content. A lifetime of its own was rejected: `gc --wait` must leave no diges
 **What remains.** Once the content has been collected, a garbage delay after its deletion, the answer is `NoSuchUpload`. So it is for uploads
 that were completed before the upgrade.
 
+Every lifetime of a receipt has this case at its end. An unlimited one would keep a record, with the digest of deleted bytes, for every upload that has ever been completed.
+Answering 200 for an unknown ID would acknowledge aborted uploads. `--garbage-delay` sets the lifetime. [F805](f805-repeated-completion-after-move.md) makes it the same for moved keys.
+
 **Cost.** One small record per multipart object.
 
 **Tests.** `TestRepeatedCompletionSucceedsAfterOverwrites`. `TestRepeatedCompletionFindsNoncurrentVersion` expected the error directly after the removal, and now does after the collection.

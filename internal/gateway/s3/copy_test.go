@@ -3,6 +3,7 @@ package s3
 import (
 	"context"
 	"encoding/xml"
+	"errors"
 	"maps"
 	"net"
 	"net/http"
@@ -19,6 +20,7 @@ import (
 
 	"restripe/internal/base/datakey"
 	"restripe/internal/base/errkind"
+	"restripe/internal/base/knownbug"
 	"restripe/internal/cluster/access"
 	"restripe/internal/gateway/object"
 	"restripe/internal/gateway/s3/apierror"
@@ -302,7 +304,7 @@ func (backend outdatedBackend) PutObject(ctx context.Context, request object.Put
 	return metadata.Object{}, metadata.ErrSourceChanged
 }
 
-// F819, L40 and F1302. timeoutReader requires that the attempts of a copy share the timer of its white space.
+// F819 and L40. timeoutReader requires that the attempts of a copy share the timer of its white space.
 func TestLongCopyReportsWhatItsLastAttemptHasStored(t *testing.T) {
 	const shortTime, longTime = expectedKeepAliveInterval * 9 / 10, expectedKeepAliveInterval * 3 / 2
 	for name, test := range map[string]struct {
@@ -337,6 +339,27 @@ func TestLongCopyReportsWhatItsLastAttemptHasStored(t *testing.T) {
 			require.Equal(t, test.expectedStatus, (<-outcomes).Status, name)
 		})
 	}
+}
+
+func TestLongCopyOutlastsChangesOfItsSource(t *testing.T) {
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		backend := outdatedBackend{newMemoryBackend(), 2 * expectedKeepAliveInterval, &atomic.Int64{}, "second"}
+		backend.refusalCount.Store(1)
+		source := newMemoryObject([]byte(oldContent))
+		source.VersionID = "first"
+		backend.buckets[testBucket] = map[string]memoryObject{"source": source}
+		connection := connectWithPipe(t, NewServer(backend, testOptions))
+		head, _ := newCopyRequest("/bucket/source", headers{exchange.MetadataDirectiveHeader: "REPLACE"}).encodeRequest()
+		writeText(t, connection, head)
+		response := readResponse(timeoutReader{connection}, http.MethodPut)
+		require.NoError(t, response.err)
+		require.Equal(t, http.StatusOK, response.status)
+		if !strings.Contains(response.body, "<CopyObjectResult") {
+			violation = errors.New(response.body)
+		}
+	})
+	knownbug.ExpectFailure(t, "L40", violation)
 }
 
 // zeroKeyVault wraps every data key with the zero secret, and opens none.
