@@ -131,7 +131,7 @@ func (run *faultRun) investigateFailure(traffics []*workload.Traffic) {
 	require.NoError(run.t, err)
 	commands := map[string][]string{"status.json": {"status", "--json"}, "wave.json": {"convert", "status", "--json"}}
 	for _, node := range run.readManifest().Nodes {
-		commands[node.Name+"-goroutines.pprof"] = []string{"profile", node.Name, "--kind", "goroutine"}
+		commands[node.Name+"-goroutines.pprof"] = []string{"node", "profile", node.Name, "--kind", "goroutine"}
 	}
 	var captures sync.WaitGroup
 	for fileName, arguments := range commands {
