@@ -209,10 +209,6 @@ func TestScrubFinishesAlthoughNoVoterReachesAllNodes(t *testing.T) {
 	run.startProxies()
 	var flows []flow
 	names := listNodeNames(run.readManifest().Nodes)
-	// The first node loses two links. It would be down if those led to the root's leader and to its witness.
-	if index := slices.Index(names, run.findLeader(true).Name); index == 1 || index == len(names)-1 {
-		names[index], names[2] = names[2], names[index]
-	}
 	for index := 0; index < len(names); index += 2 {
 		flows = append(flows, listAllFlows(names[index], names[(index+1)%len(names)])...)
 	}

@@ -48,6 +48,30 @@ func planExclusion(
 	return excluded
 }
 
+// maxRelayedPeerCount is the number of unreachable peers up to which a tablet's leader prefers relays to a handover.
+// A tablet has more voters than that, or one on each server, so one of them reaches any node that is up.
+const maxRelayedPeerCount = 3
+
+// omitRelayedLinks deletes the links between a mere metadata server and a mere storage node, unless either has more
+// than maxRelayedPeerCount unreachable peers. Such a link carries no build, request or Raft message, and its audits,
+// sweeps and probes go through other servers.
+func omitRelayedLinks(clusterMap *cluster.Map, links []link) []link {
+	peerCounts, isCounted := map[topology.NodeID]int{}, map[link]bool{}
+	for _, broken := range links {
+		if ends := (link{min(broken.caller, broken.callee), max(broken.caller, broken.callee)}); !isCounted[ends] {
+			isCounted[ends] = true
+			peerCounts[ends.caller]++
+			peerCounts[ends.callee]++
+		}
+	}
+	return slices.DeleteFunc(links, func(broken link) bool {
+		roles := slices.Concat(clusterMap.Nodes[broken.caller].Roles, clusterMap.Nodes[broken.callee].Roles)
+		return len(roles) == 2 && slices.Contains(roles, config.RoleMetadata) &&
+			slices.Contains(roles, config.RoleStorage) &&
+			max(peerCounts[broken.caller], peerCounts[broken.callee]) <= maxRelayedPeerCount
+	})
+}
+
 // updateEmptyNodes asks the tablets only while a node is not up and a link is suspect. A failure keeps the previous
 // list.
 func (m *Monitor) updateEmptyNodes(ctx context.Context, clusterMap *cluster.Map) error {

@@ -201,3 +201,36 @@ func TestExclusionAddsNoFailureToAVolumeWithScatteredLosses(t *testing.T) {
 	require.Equal(t, planner.Begin, step.Action, step.Err)
 	require.Len(t, step.Next.Operation.Pending, lostCount+1)
 }
+
+// F535. Nodes 1 to 15 store shards, 16 to 20 are metadata servers, and 20 is a gateway too.
+func TestFewBrokenLinksOfMetadataServersExcludeNoNode(t *testing.T) {
+	type nodes = []topology.NodeID
+	for name, test := range map[string]struct{ first, second, expected nodes }{
+		"one server":                {nodes{1}, nodes{16}, nil},
+		"two servers":               {nodes{1}, nodes{16, 17}, nil},
+		"four servers":              {nodes{1}, nodes{16, 17, 18, 19}, nodes{1}},
+		"four storage nodes":        {nodes{16}, nodes{1, 2, 3, 4}, nodes{16}},
+		"a server with a gateway":   {nodes{1}, nodes{20}, nodes{1}},
+		"two storage nodes as well": {nodes{1}, nodes{2, 3, 16}, nodes{1}},
+		"between servers":           {nodes{16}, nodes{17, 18}, nodes{16}},
+	} {
+		delta := cluster.Delta{Config: &cluster.Config{Settings: metadata.NewDefaultSettings()}}
+		m := NewMonitor(t.Context(), mapstore.Root{Client: mapclient.New(nil, nil)}, nil)
+		for index, id := range listNodeIDs(1, 20, 1) {
+			info := cluster.NodeInfo{ID: id, Rack: fmt.Sprint(index % 5), Roles: []config.Role{config.RoleStorage}}
+			if id > 15 {
+				info.Roles = []config.Role{config.RoleMetadata}
+			}
+			if id == 20 {
+				info.Roles = append(info.Roles, config.RoleGateway)
+			}
+			delta.Nodes = append(delta.Nodes, cluster.Node{NodeInfo: info, State: cluster.NodeUp})
+			m.observations[id] = &observation{reply: &ProbeReply{}}
+		}
+		for _, broken := range append(listLinks(test.first, test.second), listLinks(test.second, test.first)...) {
+			m.links[broken] = &linkObservation{failureCount: brokenLinkFailureCount}
+		}
+		m.updateExcludedNodes(new(cluster.Map).ApplyDelta(delta))
+		require.ElementsMatch(t, test.expected, slices.Collect(maps.Keys(m.excludedAt)), name)
+	}
+}

@@ -14,7 +14,8 @@ import (
 
 // Builds, audits and Raft need calls between any two nodes that are up, which the coordinator's own probes do not
 // prove. So each node reports its unanswered peers, the coordinator has it probe them, and one end of every broken
-// link counts as down until that link works again, for at most getExclusionLimit nodes.
+// link counts as down until that link works again, for at most getExclusionLimit nodes. See omitRelayedLinks for the
+// links that need no exclusion.
 
 // brokenLinkFailureCount consecutive probes must fail, so that one pause of the caller breaks no link.
 const brokenLinkFailureCount = 2
@@ -130,7 +131,7 @@ func (m *Monitor) updateExcludedNodes(clusterMap *cluster.Map) {
 			brokenLinks = append(brokenLinks, suspect)
 		}
 	}
-	if len(brokenLinks) == 0 {
+	if brokenLinks = omitRelayedLinks(clusterMap, brokenLinks); len(brokenLinks) == 0 {
 		m.excludedAt = nil
 		return
 	}
