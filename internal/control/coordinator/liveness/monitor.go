@@ -5,6 +5,7 @@
 package liveness
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -97,15 +98,23 @@ func (m *Monitor) ProbeNodes(
 
 // ProbeThroughSecondaries is ProbeNodes for nodes whose primary delegate has brought no answer, and may be the cause.
 func (m *Monitor) ProbeThroughSecondaries(ctx context.Context, clusterMap *cluster.Map, nodes []cluster.Node) {
-	delegates, groups := m.ListDelegates(clusterMap), map[topology.Peer]groupRequest{}
-	for _, node := range nodes {
-		if _, secondary := delegates.SelectDelegates(node); secondary != (topology.Peer{}) {
-			groups[secondary] = groups[secondary].addNode(node, true)
-		}
-	}
-	if len(groups) > 0 {
+	if groups := m.assignSecondaries(clusterMap, nodes); len(groups) > 0 {
 		m.probeGroups(ctx, clusterMap, groups, RoundTimeout)
 	}
+}
+
+// assignSecondaries prefers the witness that a node has answered last, because both of its delegates may have a broken
+// link.
+func (m *Monitor) assignSecondaries(clusterMap *cluster.Map, nodes []cluster.Node) map[topology.Peer]groupRequest {
+	delegates, groups := m.ListDelegates(clusterMap), map[topology.Peer]groupRequest{}
+	findAnsweredServer := m.NewAnsweredServerLookup(clusterMap)
+	for _, node := range nodes {
+		primary, secondary := delegates.SelectDelegates(node)
+		if server := cmp.Or(findAnsweredServer(node.ID, primary), secondary); server != (topology.Peer{}) {
+			groups[server] = groups[server].addNode(node, true)
+		}
+	}
+	return groups
 }
 
 // probeGroups has each node of groups probe its group. The zero peer stands for the coordinator.

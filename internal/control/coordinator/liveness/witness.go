@@ -107,6 +107,26 @@ func (seen *observation) preferAnsweredMachine(candidates []witnessCandidate, pr
 	return candidates[index : index+1]
 }
 
+// NewAnsweredServerLookup returns a function that finds the one of ListOtherServers whose probe a node has answered last.
+// Its result is zero if there is none, or if that probe came from the machine of primary, the node's delegate.
+func (m *Monitor) NewAnsweredServerLookup(
+	clusterMap *cluster.Map,
+) func(node topology.NodeID, primary topology.Peer) topology.Peer {
+	getMachine, servers := newMachineLookup(clusterMap), map[machine]topology.Peer{}
+	for _, server := range m.ListOtherServers(clusterMap) {
+		servers[getMachine(server.ID)] = server
+	}
+	return func(node topology.NodeID, primary topology.Peer) topology.Peer {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		seen := m.observations[node]
+		if seen == nil || seen.answeredMachine == getMachine(cmp.Or(primary.ID, m.root.Leader.GetNodeID())) {
+			return topology.Peer{}
+		}
+		return servers[seen.answeredMachine]
+	}
+}
+
 // ProbeApplicants is ProbeNodes for nodes that ask for their registration. One whose earlier probe has failed also gets
 // a random server as a witness, so that no broken link keeps it out.
 func (m *Monitor) ProbeApplicants(

@@ -89,6 +89,23 @@ func TestNodeThatOneServerReachesDoesNotStayDown(t *testing.T) {
 	}
 }
 
+// L17, F245.
+func TestStatusAndSweepsFindTheOnlyServerThatReachesANode(t *testing.T) {
+	const nodeCount, node = 80, 20
+	for reaching := topology.NodeID(2); reaching <= witnessServerCount; reaching++ {
+		m, clusterMap, _ := runDetectorRounds(t, nodeCount, func(prober, probed topology.NodeID) bool {
+			return probed != node || prober == reaching
+		})
+		record, expected := clusterMap.Nodes[node], clusterMap.Nodes[reaching].GetPeer()
+		if primary, _ := m.ListDelegates(clusterMap).SelectDelegates(record); primary == expected {
+			require.Zero(t, m.NewAnsweredServerLookup(clusterMap)(node, primary))
+			continue
+		}
+		require.Equal(t, map[topology.Peer]groupRequest{expected: {Awaited: []topology.Peer{record.GetPeer()}}},
+			m.assignSecondaries(clusterMap, []cluster.Node{record}))
+	}
+}
+
 // F768: only the root's leader, or one delegate, probed a node that asked for its registration.
 func TestApplicantGetsAWitnessAfterAFailedProbe(t *testing.T) {
 	m, clusterMap, _ := runDetectorRounds(t, 40, func(_, _ topology.NodeID) bool { return true })

@@ -87,6 +87,8 @@ type sweepFailure struct {
 	message string
 	// retryCount counts the sweeps that have been requested since the first failure.
 	retryCount int
+	// firstServer starts the rotation, unless it is zero.
+	firstServer topology.Peer
 	// failureCount counts the failed sweeps, and serverCount the servers of the latest rotation.
 	failureCount, serverCount int
 }
@@ -226,17 +228,24 @@ func (s *Scheduler) addResult(id topology.NodeID, attempt sweepRecord, result sw
 }
 
 // selectServer returns primary unless the last sweep of node has failed. Its link to the node may be broken, so the
-// retries rotate over others, and then return to primary.
-func (s *Scheduler) selectServer(node topology.NodeID, primary topology.Peer, others []topology.Peer) topology.Peer {
+// retries rotate over others, and then return to primary. They start at answered, whose probe has last reached the node.
+func (s *Scheduler) selectServer(
+	node topology.NodeID, primary, answered topology.Peer, others []topology.Peer,
+) topology.Peer {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	failure, hasFailed := s.failures[node]
 	if !hasFailed {
 		return primary
 	}
-	servers := append(slices.DeleteFunc(slices.Clone(others), func(peer topology.Peer) bool {
-		return peer == primary
-	}), primary)
+	servers := slices.DeleteFunc(slices.Clone(others), func(peer topology.Peer) bool { return peer == primary })
+	if failure.retryCount == 0 {
+		failure.firstServer = answered
+	}
+	if index := slices.Index(servers, failure.firstServer); index > 0 {
+		servers = slices.Concat(servers[index:], servers[:index])
+	}
+	servers = append(servers, primary)
 	selected := servers[failure.retryCount%len(servers)]
 	failure.retryCount, failure.serverCount = failure.retryCount+1, len(servers)
 	s.failures[node] = failure
@@ -302,9 +311,10 @@ func (s *Scheduler) sweepNodes(ctx context.Context, clusterMap *cluster.Map) err
 	}
 	delegates, otherServers, groups := s.monitor.ListDelegates(clusterMap), s.monitor.ListOtherServers(clusterMap),
 		map[topology.Peer][]cluster.Node{}
+	findAnsweredServer := s.monitor.NewAnsweredServerLookup(clusterMap)
 	for _, node := range nodes {
 		primary, _ := delegates.SelectDelegates(node)
-		server := s.selectServer(node.ID, primary, otherServers)
+		server := s.selectServer(node.ID, primary, findAnsweredServer(node.ID, primary), otherServers)
 		groups[server] = append(groups[server], node)
 	}
 	var sweeps errgroup.Group

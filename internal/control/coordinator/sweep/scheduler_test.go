@@ -35,9 +35,9 @@ func TestCollectionDoesNotAwaitTheSweepsOfLaterRequests(t *testing.T) {
 }
 
 // simulateSweeps sweeps one node until it is no longer pending. The servers have the IDs 0 to serverCount-1, and each
-// but workingServer fails after attemptDuration.
+// but workingServer fails after attemptDuration. answeredServer is 0, or has last probed the node.
 func simulateSweeps(
-	t *testing.T, serverCount, workingServer int, attemptDuration time.Duration,
+	t *testing.T, serverCount, workingServer int, attemptDuration time.Duration, answeredServer int,
 ) (isAbandoned bool, elapsed time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		node := cluster.Node{
@@ -53,7 +53,7 @@ func simulateSweeps(
 			records: map[topology.NodeID]sweepRecord{}, failures: map[topology.NodeID]sweepFailure{},
 		}, time.Now()
 		for {
-			server := s.selectServer(node.ID, topology.Peer{}, others)
+			server := s.selectServer(node.ID, topology.Peer{}, topology.Peer{ID: topology.NodeID(answeredServer)}, others)
 			// A poll can arrive while the attempt runs.
 			if s.CountPendingSweeps(clusterMap) == 0 {
 				break
@@ -77,10 +77,23 @@ func TestSweepIsPendingUntilTheWorkingServerHasTried(t *testing.T) {
 	const serverCount = 9
 	for _, attemptDuration := range []time.Duration{time.Second, 5 * time.Second, 10 * time.Second} {
 		for workingServer := range serverCount {
-			isAbandoned, _ := simulateSweeps(t, serverCount, workingServer, attemptDuration)
+			isAbandoned, _ := simulateSweeps(t, serverCount, workingServer, attemptDuration, 0)
 			require.False(t, isAbandoned, "server %d works, and the others fail after %s", workingServer,
 				attemptDuration)
 		}
+	}
+}
+
+// F245.
+func TestSweepRetriesStartAtTheServerThatHasProbedTheNode(t *testing.T) {
+	isAbandoned, elapsed := simulateSweeps(t, 33, 25, 10*time.Second, 25)
+	require.False(t, isAbandoned)
+	require.Equal(t, 10*time.Second, elapsed)
+
+	// Small packets of a probe can pass where those of a sweep do not.
+	for workingServer := 1; workingServer < 8; workingServer++ {
+		isAbandoned, _ = simulateSweeps(t, 8, workingServer, 5*time.Second, 5)
+		require.False(t, isAbandoned, "server %d works", workingServer)
 	}
 }
 
@@ -94,7 +107,7 @@ func TestSweepThatFailsOnEveryServerIsAbandonedInBoundedTime(t *testing.T) {
 		{3, 10 * time.Second, 30 * time.Second},
 		{500, 10 * time.Second, 90 * time.Second},
 	} {
-		isAbandoned, elapsed := simulateSweeps(t, test.serverCount, -1, test.attemptDuration)
+		isAbandoned, elapsed := simulateSweeps(t, test.serverCount, -1, test.attemptDuration, 0)
 		require.True(t, isAbandoned, "%+v", test)
 		require.Equal(t, test.expectedDuration, elapsed, "%+v", test)
 	}
