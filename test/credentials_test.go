@@ -131,6 +131,7 @@ func TestStatusReportsExpiredCertificate(t *testing.T) {
 	process.waitForMetrics("/metrics", "restripe_invalid_certificates 1\n")
 	require.Regexp(t, `Warning: +S3 clients will reject gateway n00: certificate \S+ expired at 2010`,
 		cluster.runAdminCommand("status"))
+	require.Contains(t, cluster.runAdminCommand("status"), "no gateway has both a valid certificate")
 	waitUntil(t, "the gateway has logged the expiry", func() bool {
 		log, err := os.ReadFile(cluster.getManifestNode("n00").LogFile)
 		return err == nil && regexp.MustCompile(`WARN.*expired at 2010`).Match(log)

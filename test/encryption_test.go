@@ -400,8 +400,12 @@ func (run *encryptionRun) checkLostMasterKey() {
 		})
 	}
 
+	waitUntil(t, "the lack of the key is the only outage and problem", func() bool {
+		status := run.getStatus()
+		return len(status.Problems) == 0 && len(status.Outages) == 1 && strings.Contains(status.Outages[0], "master key")
+	})
+
 	// A new master key serves new access keys, and the lost one brings everything back.
-	run.waitUntilHealthy()
 	requireFailure(t, run.newAdminCommand("encryption", "add-master-key"), "master.key does not exist")
 	run.runAdminCommand("encryption", "add-master-key", "--master-key-is-lost")
 	run.runAdminCommand("encryption", "activate", "--master-key-is-lost")

@@ -80,7 +80,10 @@ func (node *process) checkReadiness() error {
 		return errors.New("in maintenance")
 	case self.Intent.IsRemoved:
 		return errors.New("removed")
-	default:
-		return node.detectIsolation(clusterMap)
 	}
+	// The response is not authenticated, so it omits the file's path.
+	if certificates := node.agent.certificates.Load(); certificates != nil && certificates.CheckValidity() != nil {
+		return errors.New("the certificate is outside its validity period")
+	}
+	return node.detectIsolation(clusterMap)
 }

@@ -97,3 +97,23 @@ func TestIsolationRequiresHalfOfOneRole(t *testing.T) {
 		}
 	}
 }
+
+// F822.
+func TestIdleGatewayProbesEnoughStorageNodesToFindItsIsolation(t *testing.T) {
+	var nodes []cluster.Node
+	for id := range topology.NodeID(100) {
+		nodes = append(nodes, cluster.Node{
+			NodeInfo: cluster.NodeInfo{ID: id + 1, Roles: []config.Role{config.RoleStorage}}, State: cluster.NodeUp,
+		})
+	}
+	clusterMap, statesByID := new(cluster.Map).ApplyDelta(cluster.Delta{Nodes: nodes}), map[topology.NodeID]health.State{}
+	getState := func(peer topology.Peer) health.State { return statesByID[peer.ID] }
+	require.Len(t, listIsolationProbes(clusterMap, false, getState), storageSampleSize)
+	for range 2 {
+		require.NoError(t, checkReachability(clusterMap, getState))
+		for _, peer := range listIsolationProbes(clusterMap, false, getState) {
+			statesByID[peer.ID] = health.Unreachable
+		}
+	}
+	require.ErrorContains(t, checkReachability(clusterMap, getState), "100 of 100 storage nodes")
+}

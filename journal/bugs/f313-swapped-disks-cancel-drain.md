@@ -5,5 +5,6 @@
 - **Cause.** The first node to register marked the other as replaced, and `claimName` dropped the intent from that record.
 - **Fix.** A node that loses its name to a known node keeps its intent, also after its record has left the map. The intent follows the disk, not the name.
 - **Cost.** No command can end the maintenance of such a node until it returns. It expires as usual.
-- **What remains.** A node that an empty disk has replaced still loses its intent, even if it returns later.
-- **Test.** `TestNodesThatExchangeNamesKeepTheirIntents`, which failed before.
+- **Remainder.** A node that an empty disk had replaced lost its intent too. From level 5 on its record keeps it in `FormerIntent`, until the disk returns.
+  Keeping it in `Intent` was rejected: the planners would obey a drain or maintenance that no command can end.
+- **Tests.** `TestNodesThatExchangeNamesKeepTheirIntents` and `TestReplacedDiskReturnsWithItsIntent`, which failed before.

@@ -78,8 +78,12 @@ func (client *Client) planDrain(ctx context.Context, selected selection, allowsO
 	drainingIDs := cluster.ListNodeIDs(draining.ListNodes(func(node cluster.Node) bool {
 		return node.Intent.IsDraining
 	}))
-	roleReasons := slices.Concat(
-		listGatewayRefusals(draining.PreviewNodes(drainingIDs, markStopped), selected.nodes), listReplicaRefusals(draining))
+	gatewayReasons, err := client.fetchGatewayRefusals(ctx, draining.PreviewNodes(drainingIDs, markStopped),
+		selected.nodes)
+	if err != nil {
+		return nil, err
+	}
+	roleReasons := slices.Concat(gatewayReasons, listReplicaRefusals(draining))
 	if len(roleReasons) > 0 {
 		roleReasons[len(roleReasons)-1] += " (first start other hosts with that role, or give it to them with roles= " +
 			"and `restripe deploy`)"

@@ -198,8 +198,11 @@ func (client *Client) RemoveNodes(
 		}
 		stopped := slices.Concat(selected.listIDs(), unresponsive,
 			cluster.ListNodeIDs(selected.ListNodes(cluster.Node.IsInMaintenance)))
-		if reasons := listGatewayRefusals(selected.PreviewNodes(stopped, markStopped),
-			selected.nodes); len(reasons) > 0 {
+		reasons, err := client.fetchGatewayRefusals(ctx, selected.PreviewNodes(stopped, markStopped), selected.nodes)
+		if err != nil {
+			return err
+		}
+		if len(reasons) > 0 {
 			return errkind.Conflict.Errorf("the removal is refused: %s", describe.JoinReasons(reasons))
 		}
 		if err := client.RefuseSharedCertificates(ctx, selected.PreviewUnresponsiveNodes(unresponsive),

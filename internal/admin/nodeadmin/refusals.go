@@ -1,15 +1,18 @@
 package nodeadmin
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
 
+	"restripe/internal/admin/adminconn"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
 	"restripe/internal/control/allocator"
+	"restripe/internal/control/coordinator/clusterstate"
 	"restripe/internal/control/reporting"
 )
 
@@ -48,12 +51,36 @@ func isUpGateway(node cluster.Node) bool {
 	return node.State == cluster.NodeUp && node.HasRole(config.RoleGateway)
 }
 
-// listGatewayRefusals returns a reason if nodes include a running gateway, and remaining has none that is up.
-func listGatewayRefusals(remaining *cluster.Map, nodes []cluster.Node) []string {
-	if slices.ContainsFunc(nodes, isUpGateway) && len(remaining.ListNodes(isUpGateway)) == 0 {
+// listGatewayRefusals returns a reason if nodes include a gateway that serves, and remaining has none. One that has
+// lost its master key file does not remain either, because it fails with its next start or the next new key.
+func listGatewayRefusals(remaining *cluster.Map, nodes []cluster.Node, health clusterstate.Report) []string {
+	if !slices.ContainsFunc(nodes, health.IsServingGateway) {
+		return nil
+	}
+	gateways := remaining.ListNodes(isUpGateway)
+	if len(gateways) == 0 {
 		return []string{"no gateway would be left"}
 	}
+	if !slices.ContainsFunc(gateways, func(node cluster.Node) bool {
+		return health.IsServingGateway(node) && health.MasterKeyFailures[node.ID] == ""
+	}) {
+		return []string{"no gateway with a valid certificate and the master key would be left: see `restripe status`"}
+	}
 	return nil
+}
+
+// fetchGatewayRefusals is listGatewayRefusals with a fresh report, which it fetches only if nodes include a gateway.
+func (client *Client) fetchGatewayRefusals(
+	ctx context.Context, remaining *cluster.Map, nodes []cluster.Node,
+) ([]string, error) {
+	if !slices.ContainsFunc(nodes, isUpGateway) {
+		return nil, nil
+	}
+	health, err := adminconn.CallRoot(ctx, client.Conn, clusterstate.GetReport, 0)
+	if err != nil {
+		return nil, err
+	}
+	return listGatewayRefusals(remaining, nodes, health), nil
 }
 
 const sharingConsequence = "its volumes would be shared with other cohorts, and converted to the most durable of " +

@@ -123,6 +123,7 @@ func (client *Client) checkStop(ctx context.Context, selected selection, mayOmit
 		report.OmittedNodes = listEarlierOutages(selected.nodes)
 	}
 	report.addNodes(stopped, selected.nodes)
+	report.Reasons = append(report.Reasons, listGatewayRefusals(stopped, selected.nodes, health)...)
 	if slices.ContainsFunc(selected.nodes, cluster.Node.IsUpStorage) {
 		report.Reasons = append(report.Reasons,
 			listPlacementRefusals(clusterMap.PreviewNodes(unresponsive, markStopped), request.Nodes, markStopped)...)
@@ -167,7 +168,6 @@ func (report *StopReport) addNodes(stopped *cluster.Map, nodes []cluster.Node) {
 	if slices.ContainsFunc(nodes, cluster.Node.IsUpStorage) {
 		report.Reasons = append(report.Reasons, listWriteRefusals(stopped)...)
 	}
-	report.Reasons = append(report.Reasons, listGatewayRefusals(stopped, nodes)...)
 }
 
 // addTablet checks every step of a change of members, because the change can advance between the check and the stop.

@@ -167,3 +167,30 @@ func TestMaintenanceAwaitsOnlyTheNodesThatItHasStopped(t *testing.T) {
 	_, err := listAwaitedNodes([]cluster.Node{stopped}, []cluster.Node{expired}, nil, false)
 	require.ErrorContains(t, err, "node stopped has not returned")
 }
+
+// F804. Gateway 1 is stopped, and gateway 2 remains.
+func TestGatewayThatCannotServeDoesNotRemain(t *testing.T) {
+	first, second := map[topology.NodeID]string{1: "failure"}, map[topology.NodeID]string{2: "failure"}
+	both := map[topology.NodeID]string{1: "failure", 2: "failure"}
+	var nodes []cluster.Node
+	for id := range topology.NodeID(2) {
+		nodes = append(nodes, cluster.Node{
+			State: cluster.NodeUp, NodeInfo: cluster.NodeInfo{ID: id + 1, Roles: []config.Role{config.RoleGateway}},
+		})
+	}
+	remaining := new(cluster.Map).ApplyDelta(cluster.Delta{Nodes: nodes[1:]})
+	for name, test := range map[string]struct {
+		health      clusterstate.Report
+		reasonCount int
+	}{
+		"both serve":                   {clusterstate.Report{}, 0},
+		"stopped one has expired":      {clusterstate.Report{CertificateFailures: first}, 0},
+		"remaining one has expired":    {clusterstate.Report{CertificateFailures: second}, 1},
+		"both have expired":            {clusterstate.Report{CertificateFailures: both}, 0},
+		"remaining one lacks the file": {clusterstate.Report{MasterKeyFailures: second}, 1},
+		"both serve without the file":  {clusterstate.Report{MasterKeyFailures: both}, 1},
+		"stopped one is locked":        {clusterstate.Report{MasterKeyFailures: both, LockedGateways: first}, 0},
+	} {
+		require.Len(t, listGatewayRefusals(remaining, nodes[:1], test.health), test.reasonCount, name)
+	}
+}

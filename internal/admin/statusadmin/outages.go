@@ -23,6 +23,8 @@ func listOutages(clusterMap *cluster.Map, report clusterstate.Report) []string {
 	})
 	if len(gateways) == 0 {
 		outages = append(outages, "S3 is unavailable: no gateway is up and out of maintenance")
+	} else if !slices.ContainsFunc(gateways, report.IsServingGateway) {
+		outages = append(outages, "S3 is unavailable: no gateway has both a valid certificate and the master key")
 	}
 	if err := allocator.CheckWritable(clusterMap); err != nil {
 		outages = append(outages, "writes are refused: "+err.Error())

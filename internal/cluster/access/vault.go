@@ -28,6 +28,8 @@ type Vault struct {
 	secretKeys sync.Map
 	// fileFailure is the result of the last check of PollFile.
 	fileFailure atomic.Pointer[error]
+	// isLocked means that CheckMasterKey has failed in that check too.
+	isLocked atomic.Bool
 }
 
 // NewVault does not read the file, so a missing or damaged one stops no other role of the node.
@@ -48,6 +50,7 @@ func (vault *Vault) RegisterHandlers(server *rpc.Server) {
 func (vault *Vault) PollFile(ctx context.Context) {
 	clock.RunPeriodically(ctx, "open the cluster's encryption keys", pollInterval, func(context.Context) error {
 		err := vault.getRing().CheckMasterKeyFile(vault.masterKeyPath)
+		vault.isLocked.Store(vault.CheckMasterKey() != nil)
 		vault.fileFailure.Store(&err)
 		return err
 	})
@@ -63,6 +66,9 @@ func (vault *Vault) GetFileFailure() string {
 	}
 	return ""
 }
+
+// IsLocked reports whether CheckMasterKey has failed in the last check of PollFile. It accepts a nil vault.
+func (vault *Vault) IsLocked() bool { return vault != nil && vault.isLocked.Load() }
 
 func (vault *Vault) getRing() keyring.Ring {
 	vault.cache.mutex.RLock()

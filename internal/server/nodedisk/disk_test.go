@@ -246,6 +246,28 @@ func TestJournalMovesToItsOwnDirectoryAndBack(t *testing.T) {
 	require.NoError(t, f.runNode(nil))
 }
 
+// F802.
+func TestOnlyAnEmptyShardDiskGetsANewDiskID(t *testing.T) {
+	f := newFixture(t, nil)
+	f.settings.JournalDirectory = filepath.Join(t.TempDir(), "n0")
+	getIdentity := func() (identity nodedisk.Identity) {
+		require.NoError(t, f.runNode(func(disk *nodedisk.Disk, _ *shardstore.Store) {
+			require.NoError(t, disk.RecordRegistration(7))
+			identity = disk.GetIdentity()
+		}))
+		return identity
+	}
+	previous := getIdentity()
+	for _, path := range []string{f.settings.Directory, f.settings.JournalDirectory, f.settings.Directory} {
+		require.NoError(t, os.RemoveAll(path))
+		require.NoError(t, f.formatDisk())
+		current := getIdentity()
+		require.Equal(t, previous.NodeID, current.NodeID)
+		require.Equal(t, path == f.settings.Directory, current.ShardDiskID != previous.ShardDiskID, path)
+		previous = current
+	}
+}
+
 func TestFormatRefusesAUsedDiskAfterAStart(t *testing.T) {
 	for name, expected := range map[string]error{
 		"database.dump": nodedisk.ErrNotEmpty, "metadata/000001.sst": nodedisk.ErrNotEmpty, nodedisk.RootFileName: nil,

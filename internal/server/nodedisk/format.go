@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/rand/v2"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -36,6 +37,8 @@ func Format(fileSystems FileSystems, settings config.Server, clusterID string) (
 		}
 		if !found.identity.HasJoined {
 			found.identity.ReplacedName = settings.Name
+		} else if slices.Contains(formattedPaths, found.shards.path) {
+			found.identity.ShardDiskID = rand.Uint64()
 		}
 		found.identity.HasUncheckedMounts = fileSystems.HasUncheckedMounts
 		return disk.saveIdentity(found.identity)

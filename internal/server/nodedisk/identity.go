@@ -35,6 +35,8 @@ type Identity struct {
 	// HasUncheckedMounts means that no seed has compared the mounts of the latest Format with the node's former ones.
 	// The next registration does.
 	HasUncheckedMounts bool `json:"has_unchecked_mounts,omitempty"`
+	// ShardDiskID is that of cluster.NodeInfo.
+	ShardDiskID uint64 `json:"shard_disk_id,string,omitempty"`
 	// Owner is zero until a binary of level 5 has registered the node.
 	Owner Owner `json:"owner,omitzero"`
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"restripe/internal/base/errkind"
+	"restripe/internal/base/release"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/control/coordinator/mapstore"
@@ -130,8 +131,12 @@ func (observer *Observer) updateCohortRecords(ctx context.Context, change func(*
 			if err != nil {
 				return err
 			}
-			if isDue := record.observeCohort(nodes, loaded.GetPolicy(cohort).Profile,
-				transaction.GetTime()); change(&record) || isDue {
+			outages, now := record.Outages, transaction.GetTime()
+			isDue := record.observeCohort(nodes, loaded.GetPolicy(cohort).Profile, now)
+			if loaded.FormatVersion >= release.Level5 && record.countReplacedDisks(nodes, outages, now) {
+				isDue = true
+			}
+			if change(&record) || isDue {
 				cohortTable.Put(transaction, []byte(cohort), record)
 			}
 		}

@@ -1,6 +1,7 @@
 package advice
 
 import (
+	"cmp"
 	"maps"
 	"time"
 
@@ -22,7 +23,7 @@ const (
 )
 
 // cohortRecord is what the cluster has observed of one cohort. It holds at most durability.RetainedDayCount days,
-// maxRepairCount repairs, one outage per node in the map, and one entry per failure of those days.
+// maxRepairCount repairs, one outage and disk ID per node in the map, and one entry per failure of those days.
 type cohortRecord struct {
 	CreatedAt time.Time `cbor:"1,keyasint"`
 	// History has the disk-days up to ObservedAt, and the failures of the nodes that have left the map.
@@ -36,6 +37,8 @@ type cohortRecord struct {
 	// PurgedFailures has the day of each failure in History whose node has left the map, because that node may still
 	// return.
 	PurgedFailures map[topology.NodeID]durability.Day `cbor:"8,keyasint,omitempty"`
+	// ShardDiskIDs has the latest ShardDiskID of each node of the cohort. It needs release.Level5.
+	ShardDiskIDs map[topology.NodeID]uint64 `cbor:"9,keyasint,omitempty"`
 }
 
 // outage describes a node that is lost or replaced. It is deleted if that node returns with its data.
@@ -113,6 +116,23 @@ func (record *cohortRecord) updateOutages(nodes []cluster.Node, now time.Time) (
 		record.Outages[node.ID] = entry
 	}
 	return record.updatePurgedFailures(nodes, absent) || !maps.Equal(previous, record.Outages)
+}
+
+// countReplacedDisks adds a failure for each node that has returned with its ID and an empty shard disk, as it does if
+// its journal is on another disk. previous has the outages from before observeCohort, which has ended them.
+func (record *cohortRecord) countReplacedDisks(
+	nodes []cluster.Node, previous map[topology.NodeID]outage, now time.Time,
+) (hasChanged bool) {
+	diskIDs := make(map[topology.NodeID]uint64, len(nodes))
+	for _, node := range nodes {
+		formerID, isKnown := record.ShardDiskIDs[node.ID]
+		diskIDs[node.ID] = cmp.Or(node.ShardDiskID, formerID)
+		if isKnown && diskIDs[node.ID] != formerID && (previous[node.ID].IsFailure || !node.IsPlannedOutage()) {
+			record.History.AddSample(durability.GetDay(now), durability.Sample{FailureCount: 1})
+		}
+	}
+	hasChanged, record.ShardDiskIDs = !maps.Equal(diskIDs, record.ShardDiskIDs), diskIDs
+	return hasChanged
 }
 
 // updatePurgedFailures adds the failures among purged to History, and withdraws those of the nodes that have returned

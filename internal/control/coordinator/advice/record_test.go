@@ -66,6 +66,35 @@ func TestOnlyDiskFailuresAreCounted(t *testing.T) {
 	}
 }
 
+// F802.
+func TestEmptyDiskOfANodeThatKeepsItsIDCountsOnce(t *testing.T) {
+	newUpNode := func(diskID uint64) cluster.Node {
+		return cluster.Node{State: cluster.NodeUp, NodeInfo: cluster.NodeInfo{ShardDiskID: diskID}}
+	}
+	failed, drained := cluster.Node{State: cluster.NodeLost, DownReason: cluster.DiskFailed}, newUpNode(7)
+	drained.Intent.IsDraining = true
+	for name, test := range map[string]struct {
+		states        []cluster.Node
+		expectedCount int
+	}{
+		"lost, then replaced":       {[]cluster.Node{newUpNode(0), failed, newUpNode(7), newUpNode(7)}, 1},
+		"lost, then back":           {[]cluster.Node{newUpNode(0), failed, newUpNode(0)}, 0},
+		"replaced twice at once":    {[]cluster.Node{newUpNode(0), newUpNode(7), newUpNode(8)}, 2},
+		"from another cohort":       {[]cluster.Node{newUpNode(7), newUpNode(7)}, 0},
+		"new identity file":         {[]cluster.Node{newUpNode(7), newUpNode(0), newUpNode(7)}, 0},
+		"drained, then replaced":    {[]cluster.Node{newUpNode(0), drained}, 0},
+		"failed, drained, replaced": {[]cluster.Node{newUpNode(0), failed, drained}, 1},
+	} {
+		var record cohortRecord
+		for index, state := range test.states {
+			nodes, outages, now := []cluster.Node{state}, record.Outages, observationStart.AddDate(0, 0, index)
+			record.observeCohort(nodes, observedProfile, now)
+			record.countReplacedDisks(nodes, outages, now)
+		}
+		require.Equal(t, test.expectedCount, record.getHistory().SumSamples().FailureCount, name)
+	}
+}
+
 func TestDiskDaysAreCountedInBoundedSpace(t *testing.T) {
 	nodes := []cluster.Node{{State: cluster.NodeUp}, {State: cluster.NodeUp}, {State: cluster.NodeDown}}
 	var record cohortRecord

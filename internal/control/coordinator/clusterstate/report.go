@@ -20,6 +20,7 @@ import (
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
+	"restripe/internal/config"
 	"restripe/internal/control/coordinator/liveness"
 	"restripe/internal/control/coordinator/mapstore"
 	"restripe/internal/control/coordinator/rootlineage"
@@ -93,6 +94,14 @@ type Report struct {
 	CertificateFailures map[topology.NodeID]string
 	// MasterKeyFailures holds each ProbeReply.MasterKeyFailure that is not empty.
 	MasterKeyFailures map[topology.NodeID]string
+	// LockedGateways holds the MasterKeyFailure of each reply with IsLocked.
+	LockedGateways map[topology.NodeID]string `cbor:",omitempty"`
+}
+
+// IsServingGateway reports whether node is a gateway that is up, and that neither clients reject nor rejects them.
+func (report *Report) IsServingGateway(node cluster.Node) bool {
+	return node.State == cluster.NodeUp && node.HasRole(config.RoleGateway) &&
+		report.CertificateFailures[node.ID] == "" && report.LockedGateways[node.ID] == ""
 }
 
 // StaleTablet is an object tablet whose current figures are unknown.
@@ -290,6 +299,7 @@ func (r *Reporter) collectTabletReports(
 	report.CertificateFailures, report.Disks = r.monitor.ListCertificateFailures(clusterMap),
 		r.monitor.ListDiskReports(clusterMap)
 	report.MasterKeyFailures = r.monitor.ListMasterKeyFailures(clusterMap)
+	report.LockedGateways = r.monitor.ListLockedGateways(clusterMap)
 	return report, nil
 }
 

@@ -83,6 +83,9 @@ type ProbeReply struct {
 	CertificateFailure string `cbor:"20,keyasint,omitempty"`
 	// MasterKeyFailure is empty unless the node is a gateway whose file lacks the cluster's master key.
 	MasterKeyFailure string `cbor:"260,keyasint,omitempty"`
+	// IsLocked means that this gateway has not opened the cluster's key before MasterKeyFailure either, so it refuses
+	// all requests. It needs release.Level5.
+	IsLocked bool `cbor:"1290,keyasint,omitempty"`
 }
 
 // ClassTraffic is the traffic of the background classes.

@@ -174,6 +174,16 @@ func (m *Monitor) ListMasterKeyFailures(clusterMap *cluster.Map) map[topology.No
 	return m.listProbeFailures(clusterMap, func(reply *ProbeReply) string { return reply.MasterKeyFailure })
 }
 
+// ListLockedGateways returns the ProbeReply.MasterKeyFailure of each reply with IsLocked.
+func (m *Monitor) ListLockedGateways(clusterMap *cluster.Map) map[topology.NodeID]string {
+	return m.listProbeFailures(clusterMap, func(reply *ProbeReply) string {
+		if !reply.IsLocked {
+			return ""
+		}
+		return reply.MasterKeyFailure
+	})
+}
+
 func (m *Monitor) listProbeFailures(
 	clusterMap *cluster.Map, getFailure func(*ProbeReply) string,
 ) map[topology.NodeID]string {

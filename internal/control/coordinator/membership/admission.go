@@ -1,9 +1,11 @@
 package membership
 
 import (
+	"cmp"
 	"context"
 
 	"restripe/internal/base/errkind"
+	"restripe/internal/base/release"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
@@ -117,9 +119,14 @@ func ClaimName(editor mapstore.Editor, holders map[string]cluster.Node, info clu
 		node.Rack, node.Cohort = holder.Rack, holder.Cohort
 		hadStorageRole := holder.HasLostStorageRole || holder.HasRole(config.RoleStorage)
 		node.HasLostStorageRole = hadStorageRole && !holder.Intent.IsDraining
-		editor.UpdateNode(holder, newReplacedNode(holder))
+		replaced := newReplacedNode(holder)
+		if editor.FormatVersion >= release.Level5 {
+			replaced.FormerIntent = holder.Intent
+		}
+		editor.UpdateNode(holder, replaced)
 		editor.RevokeReplacedCertificate(holder.NodeInfo, info)
 	}
+	node.Intent, node.FormerIntent = cmp.Or(node.Intent, node.FormerIntent), cluster.NodeIntent{}
 	next := mapstore.ApplyInfo(node, info)
 	next.Name = info.Name
 	if editor.HasRackConflict(next) {

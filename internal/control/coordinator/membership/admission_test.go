@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/base/errkind"
+	"restripe/internal/base/release"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
@@ -252,5 +253,27 @@ func TestNamesakeWithoutStorageRoleCountsAsFormerStorageNode(t *testing.T) {
 			return ClaimName(editor, mapstore.IndexNameHolders(editor.Map), info)
 		})
 		require.Equal(t, !isDraining, clusterMap.Nodes[2].HasLostStorageRole)
+	}
+}
+
+// F313.
+func TestReplacedDiskReturnsWithItsIntent(t *testing.T) {
+	intent := cluster.NodeIntent{IsDraining: true, MaintenanceExpiry: 1}
+	for _, isPurged := range []bool{false, true} {
+		f := newMachineFixture(t, release.Level5, wideHostProfile, 5, 4)
+		f.editNodes(func(node *cluster.Node) { node.Intent = intent }, 1)
+		nodes := f.restartNode(1, 91, func(*cluster.NodeInfo) {}).Nodes
+		require.Zero(t, nodes[1].Intent)
+		require.Zero(t, nodes[91].Intent)
+		if isPurged {
+			require.NotContains(t, f.MustEditMap(func(editor mapstore.Editor) error {
+				purgeNodes(editor, []cluster.Node{nodes[1]})
+				return nil
+			}).Nodes, topology.NodeID(1))
+		}
+		require.Equal(t, intent, f.registerNode(f.initialMap.Nodes[1].NodeInfo).Nodes[1].Intent)
+
+		f.editNodes(func(node *cluster.Node) { node.Intent = cluster.NodeIntent{} }, 1)
+		require.Zero(t, f.restartNode(1, 1, func(*cluster.NodeInfo) {}).Nodes[1].Intent, "the intent has been ended")
 	}
 }
