@@ -185,7 +185,7 @@ func TestNodeHoldsOnlyTheJobsOfPausedCohorts(t *testing.T) {
 	t.Parallel()
 	split := newTestJob(t)
 	split.Nodes[storagetest.DataSlots].Service.SetConversionPaused(func(cohort string) bool { return cohort == "paused" })
-	split.job.Cohorts = []string{"running", "paused"}
+	split.layout.Load().Cohorts = []string{"running", "paused"}
 	// The caller gives up, as a failed leader does.
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
@@ -194,7 +194,7 @@ func TestNodeHoldsOnlyTheJobsOfPausedCohorts(t *testing.T) {
 	read, _ := split.countBytes()
 	require.Zero(t, read)
 
-	split.job.Cohorts = []string{"running"}
+	split.layout.Load().Cohorts = []string{"running"}
 	status, err := split.runJob(t.Context(), 2)
 	require.NoError(t, err)
 	require.EqualValues(t, jobChunkBlocks, status.NextBlock)
