@@ -5,4 +5,4 @@
 - **Cause.** Lost rows only lowered the minimum. Their bytes stayed in their volume's tolerance.
 - **Fix.** The scan of the lost rows also sums their data chunks, and the summary counts those like undecodable blocks.
 - **Cost.** The figure includes the rows' padding and the deleted members of a packed row, up to the volume's logical bytes.
-- **Test.** `TestRestoreKeepsNewerData`.
+- **Tests.** `TestRestoreKeepsNewerData`, and `TestRestoreFindsMovedObjects`, which had expected the wrong figure.

@@ -337,10 +337,20 @@ func (c *testCluster) waitUntilHealthy() *statusadmin.Status {
 // waitUntilTolerance waits for a healthy cluster, in which all data must survive lossCount losses.
 func (c *testCluster) waitUntilTolerance(lossCount int) *statusadmin.Status {
 	c.t.Helper()
+	return c.waitUntilToleranceExcept(lossCount, 0)
+}
+
+// waitUntilToleranceExcept is waitUntilTolerance after a restore that has not found unreadableBytes.
+func (c *testCluster) waitUntilToleranceExcept(lossCount int, unreadableBytes int64) *statusadmin.Status {
+	c.t.Helper()
 	require.NoError(c.t, c.admin.WaitUntilHealthy(c.ctx))
 	status, err := c.admin.GetStatus(c.ctx)
 	require.NoError(c.t, err)
-	require.Equal(c.t, map[int]int64{lossCount: status.LogicalBytes}, status.LogicalBytesByFaultTolerance)
+	expected := map[int]int64{lossCount: status.LogicalBytes - unreadableBytes}
+	if unreadableBytes > 0 {
+		expected[-1] = unreadableBytes
+	}
+	require.Equal(c.t, expected, status.LogicalBytesByFaultTolerance)
 	return status
 }
 

@@ -26,13 +26,18 @@ import (
 const largeExtentCount = 7
 
 // requireQuarantineHolds runs all background work, which must move no object and free no block of files.
-func (c *testCluster) requireQuarantineHolds(files map[string]memfs.FileState, objects []workload.Object) {
+// Exactly the bytes of lost must count as unreadable.
+func (c *testCluster) requireQuarantineHolds(files map[string]memfs.FileState, objects, lost []workload.Object) {
 	c.t.Helper()
-	initial := c.waitUntilHealthy().Packing
+	var lostBytes int64
+	for _, object := range lost {
+		lostBytes += object.Size
+	}
+	initial := c.waitUntilToleranceExcept(3, lostBytes).Packing
 	added := c.putObjects("added/", smallSizes)
 	require.NoError(c.t, c.admin.CollectGarbage(c.ctx, true))
 	require.NoError(c.t, c.admin.Scrub(c.ctx, true))
-	final := c.waitUntilHealthy().Packing
+	final := c.waitUntilToleranceExcept(3, lostBytes).Packing
 	require.Equal(c.t, initial.PackedBytes+initial.CompactedBytes, final.PackedBytes+final.CompactedBytes)
 	remaining := c.listShardFileStates()
 	for name, state := range files {
@@ -82,13 +87,13 @@ func TestRestoreFindsMovedObjects(t *testing.T) {
 	require.EqualValues(t, extentCount, report.LostRowCount)
 	require.NoError(t, c.s3.VerifyObjects(c.ctx, kept))
 	c.startNodes(missing...)
-	c.requireQuarantineHolds(files, kept)
+	c.requireQuarantineHolds(files, kept, deleted)
 	c.requireUnreadable(deleted)
 
 	c.wipeMetadata()
 	files = c.listShardFileStates()
 	c.restoreMetadata(newerBackup)
-	c.requireQuarantineHolds(files, slices.Concat(kept, newer))
+	c.requireQuarantineHolds(files, slices.Concat(kept, newer), deleted)
 	c.requireUnreadable(deleted)
 	require.NoError(t, c.s3.DeleteObjects(c.ctx, deleted))
 	c.releaseQuarantine(slices.Concat(kept, newer))
@@ -198,7 +203,7 @@ func TestRestoreAfterInterruptedMoveAndPunch(t *testing.T) {
 	require.EqualValues(t, 1, report.MovedExtentCount)
 	c.startNodes(missing...)
 	c.settings.PackDelay = time.Hour
-	c.requireQuarantineHolds(files, objects)
+	c.requireQuarantineHolds(files, objects, nil)
 	c.requireUnreadable(nil)
 	c.releaseQuarantine(objects)
 }
