@@ -357,13 +357,23 @@ func (s *Scheduler) sweepBatch(
 ) error {
 	startedAt := s.root.GetTime()
 	results, err := s.requestSweep(ctx, clusterMap, rootLineage, delegate, nodes)
-	if err != nil {
+	// After a change of the root's members, the nodes and tablets refuse rootLineage, and all nodes are due again.
+	isSuperseded := sync.OnceValue(func() bool {
+		current, err := tablet.View(ctx, s.root.Leader, s.ledger.ReadRootLineage)
+		return err == nil && !current.HasSameHead(rootLineage)
+	})
+	if err != nil && isSuperseded() {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	var nodeErr error
 	finished := map[topology.NodeID]sweepRecord{}
 	for _, node := range nodes {
 		result := results[node.ID]
+		if result.Failure != "" && isSuperseded() {
+			continue
+		}
 		attempt := sweepRecord{
 			StartedAt: startedAt, NodeGeneration: node.GetGeneration(), CollectionEpoch: clusterMap.CollectionEpoch,
 			LineageHead: rootLineage.GetHead(), HasKeptCopies: result.HasKeptCopies,

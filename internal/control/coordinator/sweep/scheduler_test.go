@@ -1,6 +1,7 @@
 package sweep
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,10 +10,14 @@ import (
 
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/mapclient"
 	"restripe/internal/config"
 	"restripe/internal/control/coordinator/mapstore"
+	"restripe/internal/control/coordinator/rootlineage"
 	"restripe/internal/control/coordinator/roottest"
 	"restripe/internal/control/sweeper"
+	"restripe/internal/rpc/rpctest"
+	"restripe/internal/storage"
 )
 
 func TestCollectionDoesNotAwaitTheSweepsOfLaterRequests(t *testing.T) {
@@ -111,4 +116,31 @@ func TestSweepThatFailsOnEveryServerIsAbandonedInBoundedTime(t *testing.T) {
 		require.True(t, isAbandoned, "%+v", test)
 		require.Equal(t, test.expectedDuration, elapsed, "%+v", test)
 	}
+}
+
+// F1323.
+func TestSweepUnderASupersededLineageReportsNoFailure(t *testing.T) {
+	credentials := rpctest.NewCredentials(t)
+	delegate := rpctest.StartEndpoint(t, credentials, topology.Peer{ID: 2})
+	node := cluster.Node{
+		NodeInfo: cluster.NodeInfo{ID: delegate.Peer.ID, Roles: []config.Role{config.RoleStorage}}, State: cluster.NodeUp,
+	}
+	sweepMethod.Handle(delegate.Server, func(context.Context, sweeper.SweepRequest) (sweeper.SweepResults, error) {
+		return sweeper.SweepResults{node.ID: {Failure: "refused"}}, nil
+	})
+	f := roottest.New(t, node)
+	clusterMap := f.GetMap()
+	f.Client = mapclient.New(rpctest.StartEndpoint(t, credentials, topology.Peer{ID: 1}).Client, nil)
+	*f.Client.GetMap() = *clusterMap
+	s := NewScheduler(f.Root, nil, rootlineage.NewLedger(f.Store))
+	require.NoError(t, s.loadRecords(t.Context(), f.Leader))
+	sweepNode := func(rootLineage storage.Lineage) error {
+		return s.sweepBatch(t.Context(), clusterMap, rootLineage, delegate.Peer, []cluster.Node{node})
+	}
+
+	require.NoError(t, sweepNode(storage.Lineage{Tokens: []uint64{1}}))
+	require.Empty(t, s.ListFailures(clusterMap))
+	require.Len(t, s.listDueNodes(clusterMap, storage.Lineage{}, time.Now()), 1)
+	require.ErrorContains(t, sweepNode(storage.Lineage{}), "refused")
+	require.Len(t, s.ListFailures(clusterMap), 1)
 }
