@@ -9,4 +9,4 @@
   With at most 4 concurrent first contacts per process there were 23 changes, but `gc` did not end either, and 267 steps failed instead of 74. It was not kept.
 - **Likely cause,** not measured. Whenever the nodes wake together, a leader gets the same share of the core as each of them, and looks paused to its idle followers. Their own ticks are on time, so they do not stretch their timeouts.
 - **Not tried.** An election timeout that grows with recent elections. It would delay the failover after repeated faults. The 14 elections of the [site's run](../time-breakdown.md) are not traced.
-- **Test.** `f1156_collection_on_one_core.py` in `test/openbugs` is expected to fail.
+- **Test.** `f1156_collection_on_one_core.py` in `test/openbugs` is expected to fail. On three cores, its `gc` ends after 42 s.

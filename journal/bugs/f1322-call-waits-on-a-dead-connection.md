@@ -8,3 +8,4 @@
 - **Rejected.** A timeout of the attempt would repeat slow handlers, most of all in an overload. A shorter `TCP_USER_TIMEOUT` would end all calls on a congested link, and those that are not repeated.
 - **Test.** `TestSilenceCheckEndsOnlyACallWhoseConnectionAloneIsSilent`.
 - **Cost.** A timer and a context value per attempt, and two packets a second for each attempt that takes over a second.
+  In 8 alternating pairs of `BenchmarkCalls` on a busy machine, a read took 81 to 109 µs of CPU, and 71 to 109 without the check. It was slower in 6 pairs, and by 8% in the mean.
