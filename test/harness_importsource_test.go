@@ -57,6 +57,8 @@ type mockSource struct {
 	order        listingOrder
 	pageSize     int
 	versionCount int
+	// walksDirectories selects walkVersions, and requires seaweedOrder.
+	walksDirectories bool
 	// now is the time of the next version.
 	now time.Time
 	// intercept may replace the response to a request.
@@ -126,6 +128,9 @@ func (source *mockSource) compareKeys(first, second string) int {
 
 // listVersions skips the rest of the marker's key if the marker's version has been deleted.
 func (source *mockSource) listVersions(query url.Values) (listed []*mockVersion) {
+	if source.walksDirectories && query.Has("versions") {
+		return source.walkVersions(query)
+	}
 	keyMarker := query.Get("key-marker") + query.Get("continuation-token")
 	for _, key := range slices.SortedFunc(maps.Keys(source.histories), source.compareKeys) {
 		versions := slices.Clone(source.histories[key])
@@ -166,6 +171,10 @@ func (source *mockSource) formatListing(query url.Values) string {
 	}
 	rootName := "ListBucketResult"
 	for _, stored := range listed {
+		if stored.id == "" {
+			content += fmt.Sprintf("<CommonPrefixes><Prefix>%s</Prefix></CommonPrefixes>", url.QueryEscape(stored.key))
+			continue
+		}
 		name, fields := "Contents", fmt.Sprintf("<Key>%s</Key><LastModified>%s</LastModified>", url.QueryEscape(stored.key),
 			stored.modifiedAt.UTC().Format(time.RFC3339Nano))
 		if query.Has("versions") {
@@ -176,7 +185,8 @@ func (source *mockSource) formatListing(query url.Values) string {
 		}
 		if stored.parts != nil {
 			name = strings.Replace(name, "DeleteMarker", "Version", 1)
-			fields += fmt.Sprintf(`<ETag>"%s"</ETag><Size>%d</Size>`, stored.etag, len(bytes.Join(stored.parts, nil)))
+			fields += fmt.Sprintf(`<ETag>"%s"</ETag><Size>%d</Size>`, source.getListedETag(stored, query),
+				len(bytes.Join(stored.parts, nil)))
 		}
 		content += fmt.Sprintf("<%s>%s</%[1]s>", name, fields)
 	}

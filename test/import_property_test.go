@@ -8,7 +8,9 @@ import (
 	"net/http/httptest"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/stretchr/testify/require"
@@ -16,7 +18,7 @@ import (
 	"restripe/internal/admin/importer"
 )
 
-var importSeedCount = flag.Uint64("import-seeds", 12, "number of seeds of TestImportOfRandomHistories")
+var importSeedCount = flag.Uint64("import-seeds", 18, "number of seeds of TestImportOfRandomHistories")
 
 // randomImportKeys have another order in SeaweedFS, and some are prefixes of others.
 var randomImportKeys = []string{"a", "a/b", "a/b/c", "a.b", "a-b", "a/b c+d", "b", "größe"}
@@ -91,10 +93,20 @@ func (run *randomImport) checkTarget(before, after map[string][]observedVersion)
 			require.True(run.t, run.sourceVersions[observed] || slices.Contains(before[key], observed), "%s: %v", key, observed)
 		}
 	}
-	// All versions of the source are older than the clients'.
+	// No version of the source hides a client's, whatever its date.
 	for key, observed := range run.clientVersions {
 		require.Equal(run.t, observed, after[key][len(after[key])-1], key)
 	}
+}
+
+// isOmission reports whether failure only says that the listing of walkVersions has omitted a key.
+func (run *randomImport) isOmission(failure importer.Failure) bool {
+	return run.walksDirectories && strings.Contains(failure.Reason, "omits this key")
+}
+
+func (run *randomImport) hasOnlyOmissions(outcome importOutcome) bool {
+	return len(outcome.Failures) > 0 && len(outcome.SettingDifferences) == 0 &&
+		!slices.ContainsFunc(outcome.Failures, func(failure importer.Failure) bool { return !run.isOmission(failure) })
 }
 
 // runPass imports and verifies with faults, and then without.
@@ -108,7 +120,9 @@ func (run *randomImport) runPass() {
 		for key, history := range source {
 			isCopied := len(target[key]) > 0 && target[key][len(target[key])-1] == history[len(history)-1] &&
 				!slices.ContainsFunc(history, func(observed observedVersion) bool { return !slices.Contains(target[key], observed) })
-			isNamed := slices.ContainsFunc(imported.Failures, func(failure importer.Failure) bool { return failure.Key == key })
+			isNamed := slices.ContainsFunc(imported.Failures, func(failure importer.Failure) bool {
+				return failure.Key == key && !run.isOmission(failure)
+			})
 			hasAborted := faultCount > 0 && imported.exitCode == 1 && imported.Failures == nil
 			require.True(run.t, isCopied || hasAborted || isNamed && imported.exitCode == 1, "%s: %s", key, imported.output)
 			if faultCount == 0 && len(before[key]) <= len(history) && slices.Equal(before[key], history[:len(before[key])]) {
@@ -121,7 +135,7 @@ func (run *randomImport) runPass() {
 		versioning, err := run.target.GetBucketVersioning(run.t.Context(), run.bucket)
 		require.NoError(run.t, err)
 		if isEqual := reflect.DeepEqual(source, target) && versioning.Status == run.versioning; faultCount == 0 || !isEqual {
-			require.Equal(run.t, isEqual, verified.exitCode == 0, verified.output)
+			require.Equal(run.t, isEqual, verified.exitCode == 0 || run.hasOnlyOmissions(verified), verified.output)
 		}
 	}
 }
@@ -152,6 +166,11 @@ func TestImportOfRandomHistories(t *testing.T) {
 				clientVersions: map[string]observedVersion{}, sourceVersions: map[observedVersion]bool{},
 			}
 			run.order, run.pageSize = []listingOrder{s3Order, versitygwOrder, seaweedOrder}[seed%3], 1+int(seed%5)*2
+			if seed%18 >= 12 {
+				// The dates follow the clients' writes, as after changes of the locks.
+				run.order, run.pageSize, run.walksDirectories = seaweedOrder, 2+int(seed%5), true
+				run.now = time.Now().Add(10 * time.Minute)
+			}
 			run.requireSuccess()
 			run.intercept = run.injectFault
 			for pass := range uint64(3) {
@@ -168,6 +187,10 @@ func TestImportOfRandomHistories(t *testing.T) {
 			}
 			require.NotEmpty(t, run.histories)
 			run.removeDifferences()
+			if run.walksDirectories {
+				// A single page omits no key.
+				run.pageSize = 1000
+			}
 			run.requireSuccess("--restore-deleted")
 			run.requireExactCopy()
 		})

@@ -96,7 +96,7 @@ func TestImportKeepsClientWrites(t *testing.T) {
 			run.addVersion("key", "later")
 			run.versioning = minio.Enabled
 			expected := run.fetchTarget()
-			run.requireFailure("not recorded as imported")
+			run.requireFailure("may be a client's")
 			require.Equal(t, expected, run.fetchTarget())
 		}},
 		{"source with a clock that is ahead", minio.Enabled, func(t *testing.T, run mockImport) {
@@ -121,6 +121,21 @@ func TestImportKeepsClientWrites(t *testing.T) {
 			run.addVersion("key", "written in the same second")
 			run.requireFailure("already has a newer one")
 			require.Len(t, run.fetchTarget()["key"], 1)
+		}},
+		{"date that a change of the lock has advanced beyond a client's write", minio.Enabled, func(t *testing.T, run mockImport) {
+			run.requireSuccess()
+			older := run.addVersion("key", "older")
+			older.modifiedAt = run.putClientVersion("key").Add(time.Minute)
+			run.requireFailure("may be a client's")
+			require.Len(t, run.fetchTarget()["key"], 1)
+		}},
+		{"no client, and a copied version that the source has deleted", minio.Enabled, func(t *testing.T, run mockImport) {
+			expired := run.addVersion("key", "expired")
+			run.requireExactCopy()
+			latest := run.addVersion("key", "latest")
+			run.removeVersion("key", expired.id)
+			run.requireSuccess()
+			require.Equal(t, []observedVersion{expired.observeVersion(), latest.observeVersion()}, run.fetchTarget()["key"])
 		}},
 		{"no client, and an overwrite in the same second", "", func(_ *testing.T, run mockImport) {
 			for _, parts := range [][]string{{"first"}, {strings.Repeat("a", minPartSize), "second"}, {"third"}} {
@@ -184,6 +199,60 @@ func TestImportReadsListingsOfOtherStores(t *testing.T) {
 	runImportScenarios(t, []importScenario{
 		{"order of versitygw", "", checkOrder(versitygwOrder)},
 		{"order of SeaweedFS", "", checkOrder(seaweedOrder)},
+		{"page that ends within an earlier key than its marker's", "", func(t *testing.T, run mockImport) {
+			run.order, run.pageSize, run.walksDirectories = seaweedOrder, 4, true
+			run.addVersion("app.log", "before versioning")
+			run.versioning = minio.Enabled
+			for _, key := range []string{
+				"app/1", "app/2", "app/3", "app/4", "app.log", "backup/1", "backup/2", "backup.log", "backup.log", "backup.log", "backup.log",
+			} {
+				run.addVersion(key, "content")
+			}
+			run.addVersion("app.log")
+			for _, prefix := range []string{"app", "backup"} {
+				run.requireSuccess("--prefix", prefix)
+			}
+			require.Equal(t, run.observeHistories(), run.fetchTarget())
+		}},
+		{"listing that ends with the directory of its prefix", "", func(_ *testing.T, run mockImport) {
+			run.order, run.pageSize = seaweedOrder, 2
+			for _, key := range []string{"backup/1", "backup/2", "backup/3"} {
+				run.addVersion(key, "listed")
+			}
+			run.intercept = func(request *http.Request, response *httptest.ResponseRecorder) {
+				query := request.URL.Query()
+				if query.Has("delimiter") && run.histories["backup2/1"] != nil {
+					response.Body = bytes.NewBufferString("<ListBucketResult><CommonPrefixes><Prefix>backup/</Prefix></CommonPrefixes>" +
+						"<CommonPrefixes><Prefix>backup2/</Prefix></CommonPrefixes></ListBucketResult>")
+				} else if isLaterPage(request) && query.Get("prefix") == "backup" {
+					query.Set("prefix", "backup/")
+					response.Body = bytes.NewBufferString(run.formatListing(query))
+				}
+			}
+			run.requireSuccess("--prefix", "backup")
+			run.addVersion("backup2/1", "omitted")
+			run.requireFailure(`omits "backup2/"`, "--prefix", "backup")
+			run.requireFailure(`omits "backup2/"`, "--prefix", "backup", "--verify")
+			run.requireExactCopy()
+		}},
+		{"key that lacks the prefix", "", func(t *testing.T, run mockImport) {
+			run.order, run.walksDirectories = seaweedOrder, true
+			run.addVersion("app", "before versioning")
+			run.versioning = minio.Enabled
+			run.addVersion("app", "named")
+			run.requireSuccess("--prefix", "app.")
+			require.Empty(t, run.fetchTarget())
+			run.requireExactCopy()
+		}},
+		{"null version that is listed with another ETag", "", func(t *testing.T, run mockImport) {
+			run.order, run.walksDirectories = seaweedOrder, true
+			run.addVersion("key", "before versioning")
+			run.versioning = minio.Enabled
+			run.requireExactCopy()
+			require.Zero(t, run.runCommand().CopiedVersionCount)
+			run.addVersion("key", "named")
+			run.requireExactCopy()
+		}},
 		{"noncurrent null version", "", func(_ *testing.T, run mockImport) {
 			run.addVersion("key", "null")
 			run.versioning = minio.Enabled
@@ -317,6 +386,18 @@ func TestImportVerificationFindsDifferences(t *testing.T) {
 					minio.RemoveObjectOptions{VersionID: entry.ID}))
 			}
 			run.requireFailure("the target lacks version", "--verify")
+		}},
+		{"live key that both listings omit", minio.Enabled, func(t *testing.T, run mockImport) {
+			run.order, run.pageSize, run.walksDirectories = seaweedOrder, 3, true
+			for _, key := range []string{"backup/1", "backup/2", "backup/3", "backup/4"} {
+				run.addVersion(key, "listed")
+			}
+			run.requireSuccess()
+			run.documents["list-type"] = "<ListBucketResult/>"
+			run.addVersion("backup.log", "omitted")
+			run.requireFailure("the target lacks version", "--verify")
+			run.requireFailure("omits this key")
+			require.Equal(t, run.observeHistories(), run.fetchTarget())
 		}},
 		{"key behind a page of keys that begin with it", minio.Enabled, func(t *testing.T, run mockImport) {
 			run.order, run.pageSize = seaweedOrder, 3
@@ -503,6 +584,24 @@ func TestImportKeepsAttributes(t *testing.T) {
 			delete(run.documents, "tagging")
 			run.addVersion("key", "content")
 			run.requireExactCopy()
+		}},
+		{"overwrite of the headers in the second of the first read", "", func(t *testing.T, run mockImport) {
+			added := run.addVersion("key", "content")
+			run.intercept = func(request *http.Request, response *httptest.ResponseRecorder) {
+				if request.Method == http.MethodHead && added.header.Get("X-Amz-Meta-A") == "" {
+					response.Header().Set("Date", added.modifiedAt.Format(http.TimeFormat))
+					added.header.Set("X-Amz-Meta-A", "b")
+				}
+			}
+			run.requireExactCopy()
+			require.Equal(t, "b", run.fetchHeader("key").Get("X-Amz-Meta-A"))
+		}},
+		{"website redirect", "", func(t *testing.T, run mockImport) {
+			const name = "X-Amz-Website-Redirect-Location"
+			run.addVersion("key", "content").header.Set(name, "/other")
+			run.requireSuccess()
+			require.Equal(t, run.observeHistories(), run.fetchTarget())
+			run.requireFailure(name, "--verify")
 		}},
 		{"non-ASCII spaces", "", func(t *testing.T, run mockImport) {
 			header := run.addVersion("key", "content").header

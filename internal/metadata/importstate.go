@@ -50,3 +50,9 @@ func (versions *keyVersions) storeImportState(transaction *tablet.Transaction) {
 		markerTable.Put(transaction, versions.address.Bucket[:], bucket)
 	}
 }
+
+// IsForeign reports whether only an import can have given id to a version.
+func (id VersionID) IsForeign() bool {
+	_, hasSequence := id.getSequence()
+	return id != NullVersion && !hasSequence
+}

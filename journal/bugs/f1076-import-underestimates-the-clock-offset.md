@@ -8,3 +8,4 @@
 - **Cost.** With equal clocks, a version must be 2 to 4 s later than a latest one that the source lacks, instead of 1 s. Otherwise its key is reported.
 - **Limit.** A source that sends no `Date` is taken to have the command's clock.
 - **Tests.** `TestClockOffsetIsNeverUnderestimated`, `TestImportKeepsClientWrites`.
+- **Superseded** by [F1241](f1241-import-trusts-the-source-date.md), which removed the comparison and its first test.

@@ -3,6 +3,7 @@ package importer
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -19,12 +20,15 @@ import (
 const (
 	storageClassHeader = "X-Amz-Storage-Class"
 	encryptionHeader   = "X-Amz-Server-Side-Encryption"
+	// redirectHeader is not stored by the cluster, which serves no websites. --verify reports its absence.
+	redirectHeader = "X-Amz-Website-Redirect-Location"
 
 	aesAlgorithm, kmsAlgorithm = "AES256", "aws:kms"
 )
 
 var standardHeaders = []string{
 	"Cache-Control", "Content-Disposition", "Content-Encoding", "Content-Language", "Content-Type", "Expires",
+	redirectHeader,
 }
 
 // convertAlgorithm returns the cluster's equivalent of a store's encryption algorithm, which is empty without one.
@@ -60,6 +64,10 @@ func (b *bucket) fetchAttributes(ctx context.Context, listed version) (fetched a
 	}
 	if err := b.checkIdentity(listed, received); err != nil {
 		return fetched, err
+	}
+	// An overwrite with the same bytes in this second could change the headers, and no later listing would show it.
+	if !b.isTarget && listed.id == metadata.NullVersion && hasTime(received, "Date", listed.unixSeconds) {
+		return fetched, errors.New("the source's clock has not passed the second of the null version's date")
 	}
 	fetched.header, fetched.encryption = selectStoredHeaders(received), convertAlgorithm(received.Get(encryptionHeader))
 	// No checksum is kept of several, or if its value does not have the form of its declared type.
@@ -130,6 +138,7 @@ func (b *bucket) fetchTags(ctx context.Context, listed version) (url.Values, err
 // newWriteHeader returns the headers of the PutObject or CreateMultipartUpload of a copy, without the checksum.
 func (source attributes) newWriteHeader() http.Header {
 	header := source.header.Clone()
+	header.Del(redirectHeader)
 	if source.encryption != "" {
 		header.Set(encryptionHeader, source.encryption)
 	}

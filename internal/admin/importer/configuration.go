@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"net/http"
 	"net/url"
 	"slices"
@@ -59,28 +58,15 @@ func isAbsent(err error) bool {
 	return isUnsupported(err) || getStatus(err) == http.StatusNotFound && !slices.Contains(otherCodes, getErrorCode(err))
 }
 
-// clockReading is the Date of a response. The store has truncated its time to seconds, at some moment between the local
-// times sentAt and receivedAt.
-type clockReading struct{ date, sentAt, receivedAt time.Time }
-
-// getMaxOffsetSeconds returns an upper bound, of at least 0, of how far the clock of reading is ahead of that of other.
-func (reading clockReading) getMaxOffsetSeconds(other clockReading) int64 {
-	offset := reading.date.Add(time.Second).Sub(other.date) + other.receivedAt.Sub(reading.sentAt)
-	return max(0, int64(math.Ceil(offset.Seconds())))
-}
-
-// fetchSetting leaves document unchanged if the bucket lacks the setting. Without the Date of a successful response,
-// reading has the local time.
-func (b *bucket) fetchSetting(
-	ctx context.Context, subresource, rootName string, document any,
-) (reading clockReading, err error) {
+// fetchSetting leaves document unchanged if the bucket lacks the setting. It returns the Date of a successful response,
+// or else the local time.
+func (b *bucket) fetchSetting(ctx context.Context, subresource, rootName string, document any) (now time.Time, err error) {
 	read := request{method: http.MethodGet, query: url.Values{subresource: {""}}}
 	err = retryTransientErrors(ctx, func() error {
-		sentAt := time.Now()
-		reading = clockReading{sentAt, sentAt, sentAt}
+		now = time.Now()
 		err := b.streamRequest(ctx, read, func(received http.Header, body io.Reader) error {
 			if date, err := http.ParseTime(received.Get("Date")); err == nil {
-				reading = clockReading{date, sentAt, time.Now()}
+				now = date
 			}
 			return decodeDocument(body, rootName, document)
 		})
@@ -91,13 +77,13 @@ func (b *bucket) fetchSetting(
 		return err
 	})
 	if err != nil {
-		return reading, fmt.Errorf("read the %s configuration: %w", subresource, err)
+		return now, fmt.Errorf("read the %s configuration: %w", subresource, err)
 	}
-	return reading, nil
+	return now, nil
 }
 
 // loadConfiguration sets b.configuration, and reads the store's clock.
-func (b *bucket) loadConfiguration(ctx context.Context) (clockReading, error) {
+func (b *bucket) loadConfiguration(ctx context.Context) (time.Time, error) {
 	var settings struct {
 		Status, ObjectLockEnabled string
 		Rules                     []struct {
@@ -106,15 +92,15 @@ func (b *bucket) loadConfiguration(ctx context.Context) (clockReading, error) {
 		} `xml:"Rule"`
 	}
 	if _, err := b.fetchSetting(ctx, "encryption", "EncryptionConfiguration", &settings); err != nil {
-		return clockReading{}, err
+		return time.Time{}, err
 	}
-	reading, err := b.fetchSetting(ctx, "versioning", "VersioningConfiguration", &settings)
+	now, err := b.fetchSetting(ctx, "versioning", "VersioningConfiguration", &settings)
 	if err != nil {
-		return reading, err
+		return now, err
 	}
 	if settings.Status != "" {
 		if _, err := b.fetchSetting(ctx, "object-lock", "ObjectLockConfiguration", &settings); err != nil {
-			return reading, err
+			return now, err
 		}
 	}
 	b.configuration = bucketConfiguration{versioning: settings.Status, hasLock: settings.ObjectLockEnabled == "Enabled"}
@@ -125,27 +111,25 @@ func (b *bucket) loadConfiguration(ctx context.Context) (clockReading, error) {
 			b.configuration.retention = rule.Retention
 		}
 	}
-	return reading, nil
+	return now, nil
 }
 
 // prepareBuckets loads both configurations, raises the target's unless the run only verifies, and reports their
 // differences.
 func (run *importer) prepareBuckets(ctx context.Context) error {
-	sourceClock, err := run.source.loadConfiguration(ctx)
+	startedAt, err := run.source.loadConfiguration(ctx)
 	if err != nil {
 		return fmt.Errorf("read the source bucket %q: %w", run.source.name, err)
 	}
-	run.startedAt = sourceClock.date
+	run.startedAt = startedAt
 	if !run.options.VerifiesOnly {
 		if err := run.target.raiseProtection(ctx, run.source.configuration); err != nil {
 			return fmt.Errorf("prepare the target bucket %q: %w", run.target.name, err)
 		}
 	}
-	targetClock, err := run.target.loadConfiguration(ctx)
-	if err != nil {
+	if _, err := run.target.loadConfiguration(ctx); err != nil {
 		return fmt.Errorf("read the target bucket %q: %w", run.target.name, err)
 	}
-	run.clockOffsetSeconds = sourceClock.getMaxOffsetSeconds(targetClock)
 	run.report.SettingDifferences = listSettingDifferences(run.source.configuration, run.target.configuration,
 		run.options.VerifiesOnly)
 	return run.checkBucketACL(ctx)

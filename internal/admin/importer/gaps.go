@@ -2,6 +2,7 @@ package importer
 
 import (
 	"context"
+	"iter"
 	"maps"
 	"net/http"
 	"slices"
@@ -10,7 +11,8 @@ import (
 
 // markerGap has the keys that precede a key marker in S3's order, but may follow it in a store that lists directory by
 // directory. SeaweedFS skips them: "backup", "backup.log" and "backup-old/1" after the marker "backup/1", and "backup"
-// after "backup-1".
+// after "backup-1". It may also end a page within their versions. Invariant: no history of a key in a gap is taken from
+// the marker's page, so a key that has been visited once was visited with all its versions.
 type markerGap struct {
 	// name is a prefix of the marker, after which that has a slash or a lesser byte.
 	name        string
@@ -46,44 +48,41 @@ func (b *bucket) fetchVersionDirectory(ctx context.Context, key string) (listedK
 	return listed, err
 }
 
-// fetchGap returns the keys with a delete marker and the common prefixes in gap. The delimiter keeps this listing out of
-// the marker's directory.
-func (b *bucket) fetchGap(ctx context.Context, gap markerGap) (keys, prefixes []string, err error) {
-	var page listingPage
-	for isFirst := true; isFirst || page.IsTruncated && gap.containsKey(page.NextKeyMarker); isFirst = false {
-		page, err = b.fetchPageWithRetries(ctx, listingQuery{prefix: gap.name, hasVersions: true, delimiter: "/"}, page)
-		if err != nil {
-			return nil, nil, err
-		}
-		if isFirst && page.IsTruncated {
-			stored, err := b.fetchVersionDirectory(ctx, gap.name)
+// listGap yields each key in gap once, in ascending order, with some of its versions. It passes the common prefixes in gap
+// to onPrefix. The delimiter keeps this listing out of the marker's directory.
+func (b *bucket) listGap(ctx context.Context, gap markerGap, onPrefix func(string)) iter.Seq2[history, error] {
+	return func(yield func(history, error) bool) {
+		var page listingPage
+		var err error
+		for isFirst, lastKey := true, ""; isFirst || page.IsTruncated && gap.containsKey(page.NextKeyMarker); isFirst = false {
+			page, err = b.fetchPageWithRetries(ctx, listingQuery{prefix: gap.name, hasVersions: true, delimiter: "/"}, page)
+			if err == nil && isFirst && page.IsTruncated && !b.isTarget && page.entriesByKey[gap.name] == nil {
+				var stored listedKey
+				stored, err = b.fetchVersionDirectory(ctx, gap.name)
+				page.entriesByKey[gap.name] = stored.entries
+			}
 			if err != nil {
-				return nil, nil, err
+				yield(nil, err)
+				return
 			}
-			page.entriesByKey[gap.name] = append(page.entriesByKey[gap.name], stored.entries...)
-		}
-		for key, entries := range page.entriesByKey {
-			if gap.containsKey(key) && slices.ContainsFunc(entries, listedEntry.isDeleteMarker) {
-				keys = append(keys, key)
+			for _, key := range slices.Sorted(maps.Keys(page.entriesByKey)) {
+				if entries := page.entriesByKey[key]; entries != nil && key > lastKey && gap.containsKey(key) {
+					if lastKey = key; !yield(newHistory(entries), nil) {
+						return
+					}
+				}
 			}
-		}
-		for _, prefix := range page.CommonPrefixes {
-			if gap.containsKey(prefix) {
-				prefixes = append(prefixes, prefix)
+			for _, prefix := range page.CommonPrefixes {
+				if gap.containsKey(prefix) {
+					onPrefix(prefix)
+				}
 			}
 		}
 	}
-	return keys, prefixes, nil
 }
 
 // visitMarkerGaps visits the keys that the target lacks in the gaps of all markers, including those of its own listings.
 func (run *importer) visitMarkerGaps(ctx context.Context, visit keyVisitor) error {
-	visitMissingKey := func(ctx context.Context, pair keyPair) error {
-		if _, hasFailed := run.failedKeys.Load(pair.key); hasFailed || pair.source == nil || pair.target != nil {
-			return nil
-		}
-		return run.visitUnlistedKey(ctx, pair, visit)
-	}
 	isVisited := map[markerGap]bool{}
 	for {
 		pending := map[markerGap]bool{}
@@ -98,7 +97,7 @@ func (run *importer) visitMarkerGaps(ctx context.Context, visit keyVisitor) erro
 			return nil
 		}
 		for gap := range pending {
-			if err := run.visitGap(ctx, gap, visitMissingKey); err != nil {
+			if err := run.visitGap(ctx, gap, visit); err != nil {
 				return err
 			}
 		}
@@ -107,24 +106,39 @@ func (run *importer) visitMarkerGaps(ctx context.Context, visit keyVisitor) erro
 }
 
 func (run *importer) visitGap(ctx context.Context, gap markerGap, visit keyVisitor) error {
-	keys, prefixes, err := run.source.fetchGap(ctx, gap)
+	isMissing := func(pair keyPair) bool {
+		_, hasFailed := run.failedKeys.Load(pair.key)
+		return !hasFailed && pair.source != nil && pair.target == nil
+	}
+	visitMissingKey := func(ctx context.Context, pair keyPair) error {
+		if !isMissing(pair) {
+			return nil
+		}
+		return run.visitUnlistedKey(ctx, pair, visit)
+	}
+	var prefixes []string
+	listSource := func(ctx context.Context, _ string) iter.Seq2[history, error] {
+		return run.source.listGap(ctx, gap, func(prefix string) { prefixes = append(prefixes, prefix) })
+	}
+	listTarget := func(ctx context.Context, _ string) iter.Seq2[history, error] {
+		return run.target.listGap(ctx, gap, func(string) {})
+	}
+	err := run.visitListings(ctx, gap.name, listSource, listTarget, func(ctx context.Context, pair keyPair) error {
+		if !isMissing(pair) {
+			return nil
+		}
+		pair, err := run.fetchPair(ctx, pair.key)
+		if err != nil {
+			return err
+		}
+		return visitMissingKey(ctx, pair)
+	})
 	if err != nil {
 		return err
 	}
-	for _, key := range keys {
-		if _, hasFailed := run.failedKeys.Load(key); hasFailed {
-			continue
-		}
-		pair, keyErr := run.fetchPair(ctx, key)
-		if keyErr == nil {
-			keyErr = visit(ctx, pair)
-		}
-		if err := run.recordOutcome(ctx, key, keyErr); err != nil {
-			return err
-		}
-	}
 	for _, prefix := range prefixes {
-		if err := run.visitListings(ctx, prefix, run.source.listAllVersions, run.target.listAllVersions, visit); err != nil {
+		err := run.visitListings(ctx, prefix, run.source.listAllVersions, run.target.listAllVersions, visitMissingKey)
+		if err != nil {
 			return err
 		}
 	}

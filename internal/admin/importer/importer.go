@@ -82,8 +82,6 @@ type Failure struct {
 type importer struct {
 	options        Options
 	source, target *bucket
-	// clockOffsetSeconds is at least how far the source's clock is ahead of the target's, and at least 0.
-	clockOffsetSeconds int64
 	// startedAt is by the source's clock.
 	startedAt time.Time
 
@@ -160,20 +158,18 @@ type keyPlan struct {
 	extraCount            int
 }
 
-func planKey(source, target history, clockOffsetSeconds int64) (plan keyPlan) {
+func planKey(source, target history) (plan keyPlan) {
 	isInTarget := make(map[version]bool, len(target))
 	for _, stored := range target {
 		isInTarget[stored] = true
 	}
 	latest := target.getLatest()
 	isLatestForeign := len(target) > 0 && !slices.Contains(source, latest)
-	// A latest version from elsewhere must not be hidden behind one that may be older.
+	// No date orders a source's version after a client's: the clocks differ, and SeaweedFS dates a version by the latest
+	// change of its lock. So only an earlier copy may be followed, and the cluster replaces no other null version.
 	mayFollowLatest := func(listed version) bool {
-		if listed.id == metadata.NullVersion && latest.id == metadata.NullVersion {
-			// The source may have overwritten it within the same second. The cluster replaces only an imported version.
-			return listed.unixSeconds >= latest.unixSeconds
-		}
-		return listed.unixSeconds-clockOffsetSeconds > latest.unixSeconds
+		replacesNull := listed.id == metadata.NullVersion && latest.id == metadata.NullVersion
+		return (replacesNull || latest.id.IsForeign()) && listed.unixSeconds >= latest.unixSeconds
 	}
 	for _, listed := range source {
 		switch {
@@ -191,8 +187,12 @@ func planKey(source, target history, clockOffsetSeconds int64) (plan keyPlan) {
 }
 
 func (run *importer) importKey(ctx context.Context, pair keyPair) error {
-	source, target := pair.source.adoptCopiedDates(pair.target), pair.target
-	plan := planKey(source, target, run.clockOffsetSeconds)
+	source, err := run.correctHistory(ctx, pair)
+	if err != nil {
+		return err
+	}
+	target := pair.target
+	plan := planKey(source, target)
 	replacesNull := len(target) > 0 && len(plan.appendable) > 0 && run.source.configuration.versioning == ""
 	run.updateReport(func(report *Report) {
 		report.PresentVersionCount += int64(len(plan.present))
@@ -213,7 +213,8 @@ func (run *importer) importKey(ctx context.Context, pair keyPair) error {
 	}
 	switch {
 	case len(plan.misplaced) > 0:
-		return errDifferent.Errorf("the target lacks version %s, and already has a newer one", plan.misplaced[0].id)
+		return errDifferent.Errorf("the target lacks version %s, and already has a newer one, or one that may be a client's",
+			plan.misplaced[0].id)
 	case len(source) > 0 && source.getLatest() != target.getLatest():
 		return errDifferent.Errorf("the latest version is %s in the source, and %s in the target",
 			source.getLatest().id, target.getLatest().id)

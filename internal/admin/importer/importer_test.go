@@ -2,7 +2,6 @@ package importer
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -38,26 +37,15 @@ func TestPlanOfAKey(t *testing.T) {
 			parseHistory(test.misplaced),
 			test.extraCount,
 		}
-		require.Equal(t, expected, planKey(parseHistory(test.source), parseHistory(test.target), 0), test.name)
+		require.Equal(t, expected, planKey(parseHistory(test.source), parseHistory(test.target)), test.name)
 	}
 }
 
-// F1076: the source's Date may have been assigned at any moment of its request, and the target's likewise.
-func TestClockOffsetIsNeverUnderestimated(t *testing.T) {
-	const latency = 700 * time.Millisecond
-	readClock := func(sentAt time.Time, offset, delay time.Duration) clockReading {
-		return clockReading{sentAt.Add(delay + offset).Truncate(time.Second), sentAt, sentAt.Add(latency)}
-	}
-	for offset := time.Duration(0); offset < 3*time.Second; offset += 100 * time.Millisecond {
-		for phase := time.Duration(0); phase < time.Second; phase += 50 * time.Millisecond {
-			for _, delay := range []time.Duration{0, latency} {
-				sentAt := time.Unix(1000, 0).Add(phase)
-				source, target := readClock(sentAt, offset, delay), readClock(sentAt.Add(3500*time.Millisecond), 0, latency-delay)
-				bound := time.Duration(source.getMaxOffsetSeconds(target)) * time.Second
-				require.GreaterOrEqual(t, bound, offset)
-				require.Less(t, bound, offset+3*time.Second+2*latency)
-			}
-		}
+// F1076, F1241.
+func TestPlanFollowsNoVersionThatMayBeAClients(t *testing.T) {
+	source := history{{key: "key", id: "later-in-the-source", unixSeconds: 1 << 40}}
+	for _, id := range []metadata.VersionID{metadata.NullVersion, "00000000000000010123456789abcdef"} {
+		require.Equal(t, keyPlan{misplaced: source, extraCount: 1}, planKey(source, history{{key: "key", id: id}}), id)
 	}
 }
 

@@ -146,7 +146,7 @@ type listedKey struct {
 	key     string
 	entries []listedEntry
 	// isAtPageBoundary means that the entries may come from several states of the key, or lack some: stores differ in
-	// where they continue after a version-id-marker that has been deleted.
+	// where they continue after a version-id-marker that has been deleted, and in whether a markerGap precedes its marker.
 	isAtPageBoundary bool
 }
 
@@ -161,9 +161,11 @@ func (b *bucket) listKeys(ctx context.Context, query listingQuery) iter.Seq2[lis
 				yield(listedKey{}, err)
 				return
 			}
+			gaps := listMarkerGaps(page.NextKeyMarker, query.prefix)
 			for key, entries := range page.entriesByKey {
 				earlier := pending[key].entries
-				pending[key] = listedKey{key, append(earlier, entries...), earlier != nil || page.isMarker(key)}
+				isInGap := page.IsTruncated && slices.ContainsFunc(gaps, func(gap markerGap) bool { return gap.containsKey(key) })
+				pending[key] = listedKey{key, append(earlier, entries...), earlier != nil || page.isMarker(key) || isInGap}
 			}
 			for _, key := range slices.Sorted(maps.Keys(pending)) {
 				mayContinue := page.IsTruncated && (len(page.entriesByKey) == 0 || page.entriesByKey[key] != nil)
@@ -203,6 +205,10 @@ func (b *bucket) listHistories(ctx context.Context, query listingQuery) iter.Seq
 			if err != nil {
 				yield(nil, err)
 				return
+			}
+			// SeaweedFS lists the key "app", without its null version, for the prefix "app.".
+			if !strings.HasPrefix(listed.key, query.prefix) {
+				continue
 			}
 			entries := listed.entries
 			if query.hasVersions && !b.isTarget {

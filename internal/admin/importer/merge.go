@@ -3,9 +3,12 @@ package importer
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"iter"
 	"maps"
 	"slices"
+	"strings"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -24,12 +27,12 @@ var errOmittedKey = errDifferent.Errorf("the source's listing of versions omits 
 	"cover it and its neighbours with a longer --prefix")
 
 // visitAllKeys visits each key of either bucket. The ListObjectVersions of SeaweedFS omits keys at page boundaries, so
-// a key that only the target or the source's ListObjectsV2 has is listed again by itself. Neither has a deleted key
-// that is yet to be copied, so visitMarkerGaps looks for those.
+// a key that only the target or the source's ListObjectsV2 has is listed again by itself. That listing lacks deleted keys
+// and has gaps of its own, so visitMarkerGaps looks for the keys that are still missing.
 func (run *importer) visitAllKeys(ctx context.Context, visit keyVisitor) error {
 	prefix := run.options.Prefix
 	if run.source.configuration.versioning == "" {
-		return run.visitListings(ctx, prefix, run.source.listAllVersions, run.target.listAllVersions, visit)
+		return run.visitUnversionedKeys(ctx, visit)
 	}
 	err := run.visitListings(ctx, prefix, run.source.listAllVersions, run.target.listAllVersions,
 		func(ctx context.Context, pair keyPair) error {
@@ -47,11 +50,15 @@ func (run *importer) visitAllKeys(ctx context.Context, visit keyVisitor) error {
 	err = run.visitListings(ctx, prefix, run.source.listCurrentVersions, run.target.listCurrentVersions,
 		func(ctx context.Context, pair keyPair) error {
 			_, hasFailed := run.failedKeys.Load(pair.key)
-			if hasFailed || pair.source == nil || pair.source.getLatest().etag == pair.target.getLatest().etag {
+			if hasFailed || pair.source == nil ||
+				pair.target != nil && pair.source.getLatest().etag == pair.target.getLatest().etag {
 				return nil
 			}
 			pair, err := run.fetchPair(ctx, pair.key)
-			if err != nil || pair.source.getLatest() == pair.target.getLatest() {
+			if err != nil {
+				return err
+			}
+			if source, err := run.correctHistory(ctx, pair); err != nil || source.getLatest() == pair.target.getLatest() {
 				return err
 			}
 			return run.visitUnlistedKey(ctx, pair, visit)
@@ -60,6 +67,37 @@ func (run *importer) visitAllKeys(ctx context.Context, visit keyVisitor) error {
 		return err
 	}
 	return run.visitMarkerGaps(ctx, visit)
+}
+
+// visitUnversionedKeys fails if the source's listing has ended with the directory that the prefix names, and other keys
+// have that prefix. After a continuation token in "backup/", SeaweedFS takes the prefix "backup" for "backup/".
+func (run *importer) visitUnversionedKeys(ctx context.Context, visit keyVisitor) error {
+	prefix := run.options.Prefix
+	isOutsideDirectory := func(key string) bool {
+		return strings.HasPrefix(key, prefix) && !strings.HasPrefix(key, prefix+"/")
+	}
+	var hasInnerKey, hasOuterKey atomic.Bool
+	err := run.visitListings(ctx, prefix, run.source.listAllVersions, run.target.listAllVersions,
+		func(ctx context.Context, pair keyPair) error {
+			if pair.source != nil && isOutsideDirectory(pair.key) {
+				hasOuterKey.Store(true)
+			} else if pair.source != nil {
+				hasInnerKey.Store(true)
+			}
+			return visit(ctx, pair)
+		})
+	if err != nil || hasOuterKey.Load() || !hasInnerKey.Load() {
+		return err
+	}
+	page, err := run.source.fetchPageWithRetries(ctx, listingQuery{prefix: prefix, delimiter: "/"}, listingPage{})
+	if err != nil {
+		return err
+	}
+	names := slices.AppendSeq(page.CommonPrefixes, maps.Keys(page.entriesByKey))
+	if index := slices.IndexFunc(names, isOutsideDirectory); index >= 0 {
+		return fmt.Errorf("the source's listing with the prefix %q omits %q: pass a shorter --prefix, or none", prefix, names[index])
+	}
+	return nil
 }
 
 func (run *importer) fetchPair(ctx context.Context, key string) (pair keyPair, err error) {

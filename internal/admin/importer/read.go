@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -42,6 +43,37 @@ func (b *bucket) checkIdentity(listed version, header http.Header) error {
 		return errDifferent.Errorf("a read returns ETag %q, but the listing had %q", etag, listed.etag)
 	}
 	return nil
+}
+
+// correctHistory returns pair.source with the dates of its copies, and with the ETag that a read of its null version
+// returns. For that version, the ListObjectVersions of SeaweedFS has an ETag of the stored chunks instead.
+func (run *importer) correctHistory(ctx context.Context, pair keyPair) (history, error) {
+	source := pair.source.adoptCopiedDates(pair.target)
+	index := slices.IndexFunc(source, func(listed version) bool {
+		return listed.id == metadata.NullVersion && !listed.isDeleteMarker
+	})
+	if index < 0 || run.source.configuration.versioning == "" || slices.Contains(pair.target, source[index]) {
+		return source, nil
+	}
+	listed := &source[index]
+	var header http.Header
+	err := retryTransientErrors(ctx, func() (err error) {
+		header, err = run.source.sendRequest(ctx, run.source.newRead(http.MethodHead, *listed))
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("version %s: %w", listed.id, err)
+	}
+	// Another date or size means an overwrite since the listing, which checkIdentity reports.
+	if hasTime(header, "Last-Modified", listed.unixSeconds) && header.Get("Content-Length") == strconv.FormatInt(listed.size, 10) {
+		listed.etag = trimETag(header.Get("ETag"))
+	}
+	return source, nil
+}
+
+func hasTime(header http.Header, name string, unixSeconds int64) bool {
+	parsed, err := http.ParseTime(header.Get(name))
+	return err == nil && parsed.Unix() == unixSeconds
 }
 
 type byteRange struct{ offset, size int64 }

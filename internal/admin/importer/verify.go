@@ -33,7 +33,11 @@ func splitVersions(versions, other history) (common, rest history) {
 // verifyKey compares what a client gets from each store, and does not use planKey. The order of a source's history is
 // partly inferred, so the current versions are also compared by reads that name no version.
 func (run *importer) verifyKey(ctx context.Context, pair keyPair) error {
-	source, target := pair.source.adoptCopiedDates(pair.target), pair.target
+	source, err := run.correctHistory(ctx, pair)
+	if err != nil {
+		return err
+	}
+	target := pair.target
 	common, missing := splitVersions(source, target)
 	_, extra := splitVersions(target, source)
 	run.updateReport(func(report *Report) {
