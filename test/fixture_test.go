@@ -4,11 +4,13 @@ import (
 	"crypto/sha256"
 	"flag"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/encrypt"
@@ -16,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/admin/dataadmin"
+	"restripe/internal/gateway/s3/exchange"
 	"restripe/internal/shard"
 	"restripe/internal/storage/shardstore"
 )
@@ -125,12 +128,14 @@ func TestStoredFixture(t *testing.T) {
 	require.NotEmpty(t, paths)
 	for _, path := range paths {
 		t.Run(strings.TrimSuffix(filepath.Base(path), ".gob.gz"), func(t *testing.T) {
-			testStoredFixture(t, readArchive[fixture](t, path))
+			if cluster := testStoredFixture(t, readArchive[fixture](t, path)); path != currentFixturePath {
+				cluster.requireImportRefusal()
+			}
 		})
 	}
 }
 
-func testStoredFixture(t *testing.T, stored fixture) {
+func testStoredFixture(t *testing.T, stored fixture) *fixtureCluster {
 	cluster := newFixtureCluster(t)
 	cluster.extractFixture(stored)
 	cluster.startNodes()
@@ -159,6 +164,35 @@ func testStoredFixture(t *testing.T, stored fixture) {
 	cluster.extractFixture(stored)
 	cluster.restoreBackup()
 	cluster.verifyFixture(stored)
+	return cluster
+}
+
+// requireImportRefusal checks L22: a bucket of an earlier release has no record of its imports.
+func (cluster *fixtureCluster) requireImportRefusal() {
+	t := cluster.t
+	key := decodeJSON[customerKeyPair](t, cluster.runCommandLine("key create --customer default --rights all --json"))
+	client := cluster.newS3Client(key.AccessKey, key.SecretKey)
+	header := http.Header{}
+	header.Set(exchange.OriginTimeHeader, "2020-01-01T00:00:00Z")
+	header.Set(exchange.OriginVersionHeader, "imported-version-id")
+	header.Set(exchange.OriginETagHeader, "etag")
+	importVersion := func(method string) int {
+		target, err := client.PresignHeader(t.Context(), method, lockedBucket, "imported/"+method, time.Hour, nil, header)
+		require.NoError(t, err)
+		request, err := http.NewRequestWithContext(t.Context(), method, target.String(), nil)
+		require.NoError(t, err)
+		request.Header = header
+		response, err := cluster.transport.RoundTrip(request)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		return response.StatusCode
+	}
+	for method, expectedStatus := range map[string]int{http.MethodPut: http.StatusOK, http.MethodDelete: http.StatusNoContent} {
+		header.Del(exchange.OriginRestoreHeader)
+		require.Equal(t, http.StatusPreconditionFailed, importVersion(method), method)
+		header.Set(exchange.OriginRestoreHeader, "true")
+		require.Equal(t, expectedStatus, importVersion(method), method)
+	}
 }
 
 var shouldWriteFixture = flag.Bool("write-fixture", false,

@@ -21,4 +21,6 @@ A version whose ACL has a grant to another than its owner is not copied, and fai
 
 **Cost.** One deletion refuses all missing versions in that tablet, also new ones, and only after their bytes were sent. One more request to the source per copied or verified version, and its key must be able to read ACLs.
 
-**Limit.** Nothing records an import below level 5, or one into a bucket that has been deleted as a whole. Either state equals that of a bucket before its first import, which must be admitted.
+**Below level 5.** Nothing records an import there, so such a bucket equalled one before its first import. That was at first a known issue. A bucket's record now says whether it was created at level 5, and a gateway refuses an imported version for any other bucket without `--restore-deleted`. `TestStoredFixture` checks it for each released format. The cost: such a bucket needs the flag for every import, also its first, and the previous release's `import`, which lacks the flag, is refused by upgraded gateways. A gateway that still runs that release refuses nothing.
+
+**Limit.** Nothing records an import into a bucket that has been deleted as a whole. A new bucket of its name equals one before its first import, which must be admitted.

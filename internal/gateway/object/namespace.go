@@ -94,6 +94,9 @@ func (store *Store) DeleteObjects(
 	ctx context.Context, bucketName string, targets []metadata.DeleteTarget,
 ) ([]DeleteResult, error) {
 	for _, target := range targets {
+		if err := store.admitOrigin(ctx, bucketName, target.Origin); err != nil {
+			return nil, err
+		}
 		store.applyFormatLevel(target.Origin)
 	}
 	// A retry must not delete a key again, because it may have been written in between.

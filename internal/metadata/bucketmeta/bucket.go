@@ -34,6 +34,8 @@ type Bucket struct {
 	// Owner is the customer whose key created the bucket. It never changes.
 	Owner     string    `cbor:"20,keyasint"`
 	Directory Directory `cbor:"200,keyasint,omitzero"`
+	// RecordsImports means that the bucket was created at release.Level5, so its markers know of every import.
+	RecordsImports bool `cbor:"270,keyasint,omitempty"`
 }
 
 // Error kinds of the creation and the lookup of a bucket.
