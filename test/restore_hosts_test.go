@@ -1,11 +1,12 @@
 package test
 
 import (
+	"bytes"
 	"fmt"
 	"net/netip"
 	"os"
 	"path/filepath"
-	"regexp"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,8 +15,10 @@ import (
 	"restripe/internal/config"
 )
 
-func TestRestoreOntoANewHostFindsLaterNodes(t *testing.T) {
-	c := startRoleCluster(t, 1, "1h")
+// prepareRestoreOntoNewHost takes a backup, adds the storage node "later", and replaces the only seed by an empty one
+// at an address that no running node knows. It returns the arguments of a restore that accepts no missing node.
+func prepareRestoreOntoNewHost(t *testing.T) (c *roleCluster, arguments []string) {
+	c = startRoleCluster(t, 1, "1h")
 	backupDirectory, seed := filepath.Join(t.TempDir(), "backup"), c.metadataNames[0]
 	c.runAdminCommand("metadata", "backup", backupDirectory)
 	lastPort := int(netip.MustParseAddrPort(c.nodes[seed].Address).Port()) + reservedPortCount - 1
@@ -28,9 +31,11 @@ func TestRestoreOntoANewHostFindsLaterNodes(t *testing.T) {
 	c.setRoles(name, config.RoleStorage)
 	c.startNodes(name)
 	c.waitUntilRegistered(name)
-	waitUntil(t, "another node has stored the join", func() bool {
-		content, err := os.ReadFile(filepath.Join(c.nodes[c.storageNames[0]].Directory, "protection.json"))
-		return err == nil && regexp.MustCompile(fmt.Sprintf(`"storage_join_count": ?%d\b`, len(c.storageNames))).Match(content)
+	waitUntil(t, "another node has stored the later one as a successor", func() bool {
+		return slices.ContainsFunc(c.storageNames, func(name string) bool {
+			content, _ := os.ReadFile(filepath.Join(c.nodes[name].Directory, "protection.json"))
+			return bytes.Contains(content, []byte(later.Address))
+		})
 	})
 
 	c.killNodes(append([]string{seed}, c.gatewayNames...)...)
@@ -41,12 +46,29 @@ func TestRestoreOntoANewHostFindsLaterNodes(t *testing.T) {
 	c.setAdminSeeds(seed)
 	c.replaceDisks(seed)
 	c.startNodes(seed)
-	arguments := []string{"metadata", "restore", backupDirectory, "--risk-losing-writes", "--max-missing-nodes", "0", "--json"}
-	requireFailure(t, c.newAdminCommand(arguments...), "1 of the storage nodes that joined after the backup")
+	return c, []string{
+		"metadata", "restore", backupDirectory, "--risk-losing-writes", "--max-missing-nodes", "0", "--json",
+	}
+}
 
-	hostDirectory := filepath.Join(c.directory, "hosts", name)
+func TestRestoreOntoANewHostFindsLaterNodes(t *testing.T) {
+	c, arguments := prepareRestoreOntoNewHost(t)
+	output := c.runAdminCommand(arguments...)
+	require.Equal(t, len(c.storageNames)+1, decodeJSON[backup.RestoreReport](t, output).NodeCount)
+}
+
+// A release without level 5 stores no successors.
+func TestRestoreWithoutSuccessorsFindsLaterNodesInTheDeployment(t *testing.T) {
+	c, arguments := prepareRestoreOntoNewHost(t)
+	earlierNames := c.storageNames[:len(c.storageNames)-1]
+	c.killNodes(earlierNames...)
+	for _, name := range earlierNames {
+		require.NoError(t, os.RemoveAll(filepath.Join(c.nodes[name].Directory, "protection.json")))
+	}
+	c.startNodes(earlierNames...)
+	hostDirectory := filepath.Join(c.directory, "hosts", "later")
 	require.NoError(t, os.MkdirAll(hostDirectory, 0o700))
-	require.NoError(t, os.Link(c.getPath(name, ".yaml"), filepath.Join(hostDirectory, name+".yaml")))
+	require.NoError(t, os.Link(c.getPath("later", ".yaml"), filepath.Join(hostDirectory, "later.yaml")))
 	output := c.runAdminCommand(arguments...)
 	require.Equal(t, len(c.storageNames)+1, decodeJSON[backup.RestoreReport](t, output).NodeCount)
 }

@@ -31,14 +31,15 @@ type ProtectionRecord struct {
 	DeclinedDomain   placement.Domain  `json:"declined_domain"`
 	RevokedSerials   SerialSet         `json:"revoked_serials,omitempty"`
 	Restrictions     RestrictionLog    `json:"restrictions,omitzero"`
-	// StorageJoinCount tells a restore how many storage nodes its backup lacks. Records of one Version can differ in it.
-	StorageJoinCount uint64 `json:"storage_join_count,omitempty"`
 	// Levels keep an incompatible binary from starting on the node's directory.
 	Levels release.Levels `json:"levels"`
 	// Labels are the confirmed rack and cohort of the node that stores the record.
 	Labels NodeLabels `json:"labels"`
 	// ShardAccessKey is that node's own key.
 	ShardAccessKey storage.AccessKey `json:"shard_access_key,omitzero"`
+	// Successors are those of that node. Records of one Version can differ in them. They are written at every level: a
+	// release without level 5 drops them, and the node then only tells a restore of no other node.
+	Successors Successors `json:"successors,omitempty"`
 }
 
 // GetProtectionRecord returns the record without the fields that differ by node.
@@ -50,13 +51,12 @@ func (current *Config) GetProtectionRecord() ProtectionRecord {
 		DeclinedDomain:   current.DeclinedDomain,
 		RevokedSerials:   current.RevokedSerials,
 		Restrictions:     current.Restrictions,
-		StorageJoinCount: current.StorageJoinCount,
 		Levels:           current.GetLevels(),
 	}
 }
 
 // AdoptProtectionRecords applies the newest of records to the configuration of a backup, unless the backup is newer,
-// and the revocations and joins of all. It must precede the change of Restore.Epoch.
+// and the revocations of all. It must precede the change of Restore.Epoch.
 func (current *Config) AdoptProtectionRecords(records []ProtectionRecord) {
 	newest := current.GetProtectionRecord()
 	// A record from before an earlier restore can have revocations that the newest lacks. Most records have the same.
@@ -69,7 +69,6 @@ func (current *Config) AdoptProtectionRecords(records []ProtectionRecord) {
 			isAdded[record.RevokedSerials] = true
 			current.RevokedSerials = current.RevokedSerials.AddSerials(record.RevokedSerials.ListSerials()...)
 		}
-		current.StorageJoinCount = max(current.StorageJoinCount, record.StorageJoinCount)
 		if record.Version.IsAfter(newest.Version) {
 			newest = record
 		}

@@ -12,8 +12,17 @@
 
 With hand-written files, or another administrator's `admin.yaml`, nothing detected that later nodes were absent. Nor did anything if they were merely down.
 
-- **Fix.** The map counts the joins of storage nodes (level 5), and each node's protection record has that count. The highest count, less the backup's and the later nodes that were found, is the number of those that were not. They count toward `--max-missing-nodes`, like the backup's own.
-- **Rejected.** Their addresses in each record would find them too, but grow with the cluster. Refusing when no node has announced itself misses a partial restart. A new version of the records at each join would rewrite them all ten times a second while a site starts.
-- **Tests.** `TestRestoreOntoANewHostFindsLaterNodes` now first restores without that directory. `TestSeriesOfJoinsRewritesBoundedRecords`. `TestRowsOnLaterNodesSurviveReleaseAndReturnInSecondRestore` restored without 5 later nodes unawares, and must now accept them as missing.
-- **Cost.** Joins rewrite the record of every node, at most 500 a second. A node that has joined and left since the backup counts as absent.
-- **Limit.** Joins below level 5 are not counted. The count of a join reaches the nodes within 2 ms per node of the cluster.
+- **Fix.** The storage nodes form a ring in the order of their random IDs, and each one's protection record lists the next 8. A restore treats those as announcements: it asks them, and counts the silent ones toward `--max-missing-nodes`.
+  It thereby learns of every node, or of at least 8 that are absent. The lists follow from the current map alone, so it does not matter when or at which level a node has joined. A binary without level 5 ignores the field, so it needs no finalization.
+
+| Option | Verdict |
+|---|---|
+| 8 successors in each record | Chosen. It compares identities, locates the nodes, and a join rewrites 9 records |
+| A count of all joins in each record, less the backup's and the nodes that were found | The first fix. It depended on history, was wrong in both directions after a restore ([F1260, F1264](f1260-count-of-later-nodes.md)), missed joins below level 5, located nothing, and rewrote all records after a join |
+| All addresses in each record | Each join rewrites the square of the node count |
+| Refuse when no node has announced itself | It misses a partial restart |
+
+- **Tests.** `TestRestoreOntoANewHostFindsLaterNodes` has no deployment directory, and `TestRestoreWithoutSuccessorsFindsLaterNodesInTheDeployment` has one. `TestJoinRewritesOnlyThePredecessorsRecords`.
+- **A script without a verdict.** `second_restore_keeps_rows_lost.py` restores without 6 later nodes and without `--max-missing-nodes`, which the manual says is refused. It passes with that flag. `TestRowsOnLaterNodesSurviveReleaseAndReturnInSecondRestore` is its port.
+- **Cost.** About 400 bytes in each storage node's record.
+- **Limits.** Nodes that ran a release without level 5 until the loss have no successors, so only the deployment directory lists the later ones. A restore that goes ahead without a later node removes it from the ring until it returns.

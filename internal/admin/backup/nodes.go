@@ -68,12 +68,13 @@ func inspectNodes(ctx context.Context, client *rpc.Client, addresses []string, n
 }
 
 // addNode fails with membership.ErrDuplicateNode if the set has the node's ID at another address, since either disk may
-// be the older one.
+// be the older one. The node announces its successors, which the backup may lack too.
 func (nodes nodeSet) addNode(state membership.RestoreState) error {
 	if other, exists := nodes[state.Info.ID]; exists && other.Info.Address != state.Info.Address {
 		return membership.ErrDuplicateNode.Errorf("the servers at %s and %s have the same node ID: stop the one "+
 			"with the older directory", other.Info.Address, state.Info.Address)
 	}
+	state.AnnouncedNodes = slices.Concat(state.AnnouncedNodes, []topology.Peer(state.Protection.Successors))
 	nodes[state.Info.ID] = state
 	return nil
 }
@@ -115,7 +116,8 @@ func findJoinedAddresses(ctx context.Context, client *rpc.Client, addresses []st
 }
 
 // findNodes returns the seeds, and those nodes of the backup, the announcements and deployedAddresses that answer.
-// A running node announces itself only to the seeds of its start, all of which may be gone.
+// A running node announces itself only to the seeds of its start, all of which may be gone, and a release without level 5
+// stores no successors.
 func findNodes(
 	ctx context.Context, client *rpc.Client, seeds nodeSet, backupNodes []cluster.Node, deployedAddresses []string,
 ) (nodeSet, error) {
@@ -266,10 +268,23 @@ func (nodes nodeSet) requireDistinctNames() error {
 	return nil
 }
 
+// hasLeftCluster reports whether the storage node id has been removed or replaced: it is in the range of some nodes'
+// successors, and all of those omit it.
+func (nodes nodeSet) hasLeftCluster(id topology.NodeID) (hasLeft bool) {
+	for ownerID, owner := range nodes {
+		successors := owner.Protection.Successors
+		if slices.ContainsFunc(successors, func(peer topology.Peer) bool { return peer.ID == id }) {
+			return false
+		}
+		hasLeft = hasLeft || successors.IsInRange(ownerID, id)
+	}
+	return hasLeft
+}
+
 // listMissingNodes returns the names of the backup's storage nodes whose disks have not answered, and the addresses of
 // such announced nodes. It fails if they are more than maxMissingCount, or no minority of the backup's: some node must
-// have seen the epoch of every earlier restore. Those with a revoked certificate, such as removed ones, cannot answer
-// and do not count for that majority. A node that stores the revocation also stores the epoch of that time.
+// have seen the epoch of every earlier restore. Those that have left the cluster or have a revoked certificate cannot
+// answer, and do not count for that majority. A node that stores either fact also stores the epoch of that time.
 func (nodes nodeSet) listMissingNodes(backupNodes []cluster.Node, maxMissingCount int) (names []string, err error) {
 	storageCount, laterAddresses := 0, map[topology.NodeID]string{}
 	for peer := range nodes.listAnnouncedNodes() {
@@ -277,7 +292,7 @@ func (nodes nodeSet) listMissingNodes(backupNodes []cluster.Node, maxMissingCoun
 			laterAddresses[peer.ID] = peer.Address
 		}
 	}
-	revokedCount, revokedSerials := 0, nodes.listRevokedSerials()
+	departedCount, revokedSerials := 0, nodes.listRevokedSerials()
 	for _, node := range backupNodes {
 		delete(laterAddresses, node.ID)
 		if node.State.NeedsRebuild() || !node.HasRole(config.RoleStorage) {
@@ -285,20 +300,24 @@ func (nodes nodeSet) listMissingNodes(backupNodes []cluster.Node, maxMissingCoun
 		}
 		if storageCount++; nodes[node.ID].Info.ID == 0 {
 			names = append(names, node.Name)
-			if revokedSerials[node.CertificateSerial] {
-				revokedCount++
+			if revokedSerials[node.CertificateSerial] || nodes.hasLeftCluster(node.ID) {
+				departedCount++
 			}
 		}
 	}
 	slices.Sort(names)
 	description := fmt.Sprintf("%d of the backup's %d storage nodes are unreachable or have a new or failed disk (%s)",
 		len(names), storageCount, strings.Join(names, ", "))
-	if silentCount := len(names) - revokedCount; silentCount > 0 && 2*silentCount >= storageCount-revokedCount {
+	if silentCount := len(names) - departedCount; silentCount > 0 && 2*silentCount >= storageCount-departedCount {
 		return names, errkind.Unavailable.Errorf("%s, and a restore needs a majority", description)
 	}
 	if addresses := slices.Sorted(maps.Values(laterAddresses)); len(addresses) > 0 {
-		names, description = append(names, addresses...), description+", and so are later ones at "+strings.Join(
-			addresses, ", ")
+		laterDescription := "storage nodes that joined after the backup are unreachable (" +
+			strings.Join(addresses, ", ") + ")"
+		if len(names) > 0 {
+			laterDescription = description + ", and " + laterDescription
+		}
+		names, description = append(names, addresses...), laterDescription
 	}
 	if len(names) > maxMissingCount {
 		err = errkind.Unavailable.Errorf("%s: start them, or pass --max-missing-nodes %d", description, len(names))

@@ -99,7 +99,6 @@ func ApplyEdit(base *cluster.Map, transaction *tablet.Transaction, edit func(Edi
 	err := edit(editor)
 	if err == nil {
 		recordFormerHosts(editor)
-		countStorageJoins(editor)
 		recordGatewayDepartures(editor)
 		updateProtection(editor)
 	}

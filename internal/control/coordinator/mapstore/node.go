@@ -71,20 +71,6 @@ func (editor Editor) RevokeReplacedCertificate(former, next cluster.NodeInfo) {
 	editor.PutConfig(changed)
 }
 
-// countStorageJoins ends every edit. It omits the nodes that a restore has surveyed, because that adopts their count.
-func countStorageJoins(editor Editor) {
-	next := editor.changes.config
-	for id, node := range editor.changes.nodes {
-		if next.FormatVersion >= release.Level5 && node.IsJoinedStorage() && !editor.Nodes[id].IsJoinedStorage() &&
-			node.SurveyedEpoch == editor.Nodes[id].SurveyedEpoch {
-			next.StorageJoinCount++
-		}
-	}
-	if next.StorageJoinCount != editor.changes.config.StorageJoinCount {
-		editor.PutConfig(next)
-	}
-}
-
 // recordGatewayDepartures ends every edit.
 func recordGatewayDepartures(editor Editor) {
 	next := editor.changes.config

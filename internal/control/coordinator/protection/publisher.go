@@ -1,5 +1,5 @@
 // Package protection has every node store the failure domain, the revoked certificates, the restrictions of access,
-// the number of joins and the format levels, so that the restore of an older backup cannot revert them.
+// its successors and the format levels, so that the restore of an older backup cannot revert them.
 //
 // A format level becomes active only after every node that is up has stored that it is required.
 package protection
@@ -47,8 +47,6 @@ const (
 	protectionCheckInterval = 100 * time.Millisecond
 	// protectionTimeout ends the wait for one node. A write to a slow disk continues, and the next call confirms it.
 	protectionTimeout = 5 * time.Second
-	// joinIntervalPerNode limits the records that a series of joins rewrites to 500 a second.
-	joinIntervalPerNode = 2 * time.Millisecond
 )
 
 // ApplyFailureDomain is the edit of SetFailureDomain.
@@ -71,19 +69,20 @@ type recipient struct {
 	Peer           topology.Peer
 	Labels         cluster.NodeLabels
 	ShardAccessKey storage.AccessKey
+	Successors     cluster.Successors
 }
 
 // protectionReceipt includes the node's epoch, because a node may restart on an older disk.
 type protectionReceipt struct {
-	version   cluster.ProtectionVersion
-	nodeEpoch uint64
-	joinCount uint64
+	version    cluster.ProtectionVersion
+	nodeEpoch  uint64
+	successors [cluster.MaxSuccessorCount]topology.Peer
 }
 
-func (publisher *Publisher) newProtectionReceipt(clusterMap *cluster.Map, id topology.NodeID) protectionReceipt {
-	return protectionReceipt{
-		clusterMap.GetProtectionRecord().Version, clusterMap.Nodes[id].Epoch, publisher.joinCount.Load(),
-	}
+func newProtectionReceipt(clusterMap *cluster.Map, ring cluster.StorageRing, id topology.NodeID) protectionReceipt {
+	receipt := protectionReceipt{version: clusterMap.GetProtectionRecord().Version, nodeEpoch: clusterMap.Nodes[id].Epoch}
+	copy(receipt.successors[:], ring.ListSuccessors(id))
+	return receipt
 }
 
 // Publisher sends each node its cluster.ProtectionRecord: once in a term, and after each change or restart.
@@ -97,9 +96,6 @@ type Publisher struct {
 	receipts sync.Map
 	// attempts has the latest one of each pending node that is up.
 	attempts map[topology.NodeID]protectionAttempt
-	// joinCount is the least StorageJoinCount that each node must store. It last rose at joinCountRaisedAt.
-	joinCount         atomic.Uint64
-	joinCountRaisedAt time.Time
 }
 
 // NewPublisher returns the publisher of root's term.
@@ -146,19 +142,11 @@ type protectionResult struct {
 }
 
 func (publisher *Publisher) listPendingNodes(clusterMap *cluster.Map) []cluster.Node {
+	ring := cluster.NewStorageRing(clusterMap)
 	return clusterMap.ListNodes(func(node cluster.Node) bool {
 		receipt, _ := publisher.receipts.Load(node.ID)
-		return node.IsExpectedToAnswer() && receipt != publisher.newProtectionReceipt(clusterMap, node.ID)
+		return node.IsExpectedToAnswer() && receipt != newProtectionReceipt(clusterMap, ring, node.ID)
 	})
-}
-
-// raiseJoinCount makes all records pending after a join, unless it has done so recently.
-func (publisher *Publisher) raiseJoinCount(clusterMap *cluster.Map, now time.Time) {
-	interval := time.Duration(len(clusterMap.Nodes)) * joinIntervalPerNode
-	if clusterMap.StorageJoinCount > publisher.joinCount.Load() && now.Sub(publisher.joinCountRaisedAt) >= interval {
-		publisher.joinCount.Store(clusterMap.StorageJoinCount)
-		publisher.joinCountRaisedAt, publisher.publishedMapVersion = now, 0
-	}
 }
 
 // publishRecords collects the results of earlier calls, and starts those that are due. It returns the error of one
@@ -166,11 +154,10 @@ func (publisher *Publisher) raiseJoinCount(clusterMap *cluster.Map, now time.Tim
 func (publisher *Publisher) publishRecords(
 	ctx context.Context, clusterMap *cluster.Map, delegates liveness.Delegates,
 ) (failure error) {
-	publisher.raiseJoinCount(clusterMap, time.Now())
 	if clusterMap.Version == publisher.publishedMapVersion || mapstore.HasOlderFormat(clusterMap.Config) {
 		return nil
 	}
-	previous := publisher.attempts
+	previous, ring := publisher.attempts, cluster.NewStorageRing(clusterMap)
 	publisher.attempts = map[topology.NodeID]protectionAttempt{}
 	groups := map[topology.Peer][]cluster.Node{}
 	for _, node := range publisher.listPendingNodes(clusterMap) {
@@ -179,7 +166,7 @@ func (publisher *Publisher) publishRecords(
 		}
 		delegate, _ := delegates.SelectDelegates(node)
 		attempt, exists := previous[node.ID]
-		isCurrent := exists && attempt.receipt == publisher.newProtectionReceipt(clusterMap, node.ID)
+		isCurrent := exists && attempt.receipt == newProtectionReceipt(clusterMap, ring, node.ID)
 		var result *protectionResult
 		if isCurrent {
 			result = attempt.result.Load()
@@ -199,7 +186,7 @@ func (publisher *Publisher) publishRecords(
 		}
 	}
 	for delegate, nodes := range groups {
-		publisher.startCall(ctx, clusterMap, delegate, nodes)
+		publisher.startCall(ctx, clusterMap, ring, delegate, nodes)
 	}
 	if len(publisher.attempts) == 0 {
 		publisher.publishedMapVersion = clusterMap.Version
@@ -208,14 +195,14 @@ func (publisher *Publisher) publishRecords(
 }
 
 func (publisher *Publisher) startCall(
-	ctx context.Context, clusterMap *cluster.Map, delegate topology.Peer, nodes []cluster.Node,
+	ctx context.Context, clusterMap *cluster.Map, ring cluster.StorageRing, delegate topology.Peer, nodes []cluster.Node,
 ) {
 	update, result := protectionUpdate{Record: clusterMap.GetProtectionRecord()}, &atomic.Pointer[protectionResult]{}
 	for _, node := range nodes {
 		update.Nodes = append(update.Nodes, recipient{
-			node.GetPeer(), node.GetLabels(), clusterMap.ShardAccessKey.DeriveNodeKey(node.ID),
+			node.GetPeer(), node.GetLabels(), clusterMap.ShardAccessKey.DeriveNodeKey(node.ID), ring.ListSuccessors(node.ID),
 		})
-		publisher.attempts[node.ID] = protectionAttempt{publisher.newProtectionReceipt(clusterMap, node.ID), delegate, result}
+		publisher.attempts[node.ID] = protectionAttempt{newProtectionReceipt(clusterMap, ring, node.ID), delegate, result}
 	}
 	go func() {
 		ctx, cancel := context.WithTimeout(ctx, 2*protectionTimeout)
@@ -240,7 +227,7 @@ func relayProtection(
 	for index, node := range update.Nodes {
 		calls.Go(func() {
 			record := update.Record
-			record.Labels, record.ShardAccessKey = node.Labels, node.ShardAccessKey
+			record.Labels, record.ShardAccessKey, record.Successors = node.Labels, node.ShardAccessKey, node.Successors
 			err := client.RPC.Health.RunWhileReachable(ctx, node.Peer, func(ctx context.Context) error {
 				_, err := StoreRecord.Call(ctx, client.RPC, node.Peer, record)
 				return err

@@ -11,6 +11,7 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/mapclient"
+	"restripe/internal/config"
 	"restripe/internal/control/coordinator/liveness"
 	"restripe/internal/control/coordinator/mapstore"
 	"restripe/internal/metadata"
@@ -62,20 +63,23 @@ func TestProtectionRecordWaitsForNoStalledCall(t *testing.T) {
 	require.EqualValues(t, 2, storedChangeCount.Load())
 }
 
-func TestSeriesOfJoinsRewritesBoundedRecords(t *testing.T) {
-	const nodeCount, duration = 4000, time.Minute
+func TestJoinRewritesOnlyThePredecessorsRecords(t *testing.T) {
+	newNode := func(id topology.NodeID) cluster.Node {
+		return cluster.Node{
+			NodeInfo: cluster.NodeInfo{ID: id, Roles: []config.Role{config.RoleStorage}}, State: cluster.NodeUp,
+		}
+	}
 	delta := cluster.Delta{Config: &cluster.Config{}}
-	for id := range topology.NodeID(nodeCount) {
-		delta.Nodes = append(delta.Nodes, cluster.Node{NodeInfo: cluster.NodeInfo{ID: id + 1}})
+	for index := range topology.NodeID(4000) {
+		delta.Nodes = append(delta.Nodes, newNode(2*index+2))
 	}
-	clusterMap, publisher, startedAt := new(cluster.Map).ApplyDelta(delta), NewPublisher(mapstore.Root{}, nil), time.Now()
-	receipts := map[protectionReceipt]bool{}
-	for elapsed := time.Duration(0); elapsed < duration; elapsed += protectionCheckInterval {
-		clusterMap.StorageJoinCount++
-		publisher.raiseJoinCount(clusterMap, startedAt.Add(elapsed))
-		receipts[publisher.newProtectionReceipt(clusterMap, 1)] = true
+	clusterMap, publisher := new(cluster.Map).ApplyDelta(delta), NewPublisher(mapstore.Root{}, nil)
+	ring := cluster.NewStorageRing(clusterMap)
+	for id := range clusterMap.Nodes {
+		publisher.receipts.Store(id, newProtectionReceipt(clusterMap, ring, id))
 	}
-	require.Len(t, receipts, 8)
-	publisher.raiseJoinCount(clusterMap, startedAt.Add(2*duration))
-	require.Equal(t, clusterMap.StorageJoinCount, publisher.newProtectionReceipt(clusterMap, 1).joinCount)
+	require.Empty(t, publisher.listPendingNodes(clusterMap))
+	clusterMap = clusterMap.ApplyDelta(cluster.Delta{Nodes: []cluster.Node{newNode(5)}})
+	require.ElementsMatch(t, []topology.NodeID{7990, 7992, 7994, 7996, 7998, 8000, 2, 4, 5},
+		cluster.ListNodeIDs(publisher.listPendingNodes(clusterMap)))
 }

@@ -37,7 +37,7 @@ func TestLevelBecomesActiveOnceEveryNodeThatIsUpRequiresIt(t *testing.T) {
 	publisher := NewPublisher(f.Root, nil)
 	for index, expected := range []release.Level{release.MaxLevel, nextLevel} {
 		id := topology.NodeID(index + 1)
-		publisher.receipts.Store(id, publisher.newProtectionReceipt(clusterMap, id))
+		publisher.receipts.Store(id, newProtectionReceipt(clusterMap, nil, id))
 		require.NoError(t, publisher.activateLevel(t.Context(), clusterMap))
 		clusterMap = f.GetMap()
 		require.Equal(t, release.Levels{Active: expected, Required: nextLevel}, clusterMap.GetLevels())
