@@ -2,6 +2,7 @@ package crash
 
 import (
 	"bytes"
+	"maps"
 	"path/filepath"
 	"slices"
 	"syscall"
@@ -9,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/admin/dataadmin"
+	"restripe/internal/cluster/redundancy"
 	"restripe/internal/config"
 	"restripe/internal/devtools/workload"
 	"restripe/internal/erasure"
@@ -257,4 +260,47 @@ func TestCollectionFailsIfItsQuarantineIsReleasedMeanwhile(t *testing.T) {
 	require.NoError(t, c.admin.CollectGarbage(c.ctx, true))
 	require.NoError(t, c.admin.CheckErasure(c.ctx))
 	require.Empty(t, c.findMarker())
+}
+
+// restoreMovedShardsWithoutSpace returns a full cluster that has no space to rebuild the layout of its backup.
+// changeFiles gets the nodes of the moved shards before the restore.
+func restoreMovedShardsWithoutSpace(
+	t *testing.T, changeFiles func(c *testCluster, holders []*testNode),
+) (*testCluster, []workload.Object) {
+	c := startCluster(t, newSpareNodeOptions())
+	objects := c.putObjects("large/", []int64{rowSize})
+	c.finishConversion(c.startConversion(wideProfile), wideProfile)
+	_, holders := c.locateRowHolders(objects[0])
+	directory, drained := c.backUpMetadata(), holders[:5]
+	c.drainNodes(drained...)
+	c.waitUntilEmpty(drained)
+	_, holders = c.locateRowHolders(objects[0])
+	c.wipeMetadata()
+	changeFiles(c, holders[:5])
+	for _, node := range c.storageNodes {
+		node.shardDisk.SetCapacity(node.sumAllocatedBytes() + chunkSize)
+	}
+	c.restoreMetadata(directory)
+	return c, objects
+}
+
+// F1268: the scrub waited for the repair, the repair for space, and only the release frees space.
+func TestReleaseNeedsNoSpaceForTheLayoutOfTheBackup(t *testing.T) {
+	c, objects := restoreMovedShardsWithoutSpace(t, func(*testCluster, []*testNode) {})
+	require.ErrorContains(t, c.admin.Scrub(c.ctx, true), "blocked")
+	require.NoError(t, c.admin.ReleaseQuarantine(c.ctx))
+	require.NoError(t, c.s3.VerifyObjects(c.ctx, objects))
+}
+
+func TestPartialScrubVerifiesTheMovedShardsThatServeReads(t *testing.T) {
+	c, objects := restoreMovedShardsWithoutSpace(t, func(c *testCluster, holders []*testNode) {
+		names := c.listShardNamesByNode()
+		maps.DeleteFunc(names, func(node *testNode, _ []string) bool { return !slices.Contains(holders, node) })
+		c.fillWithZeros(names)
+	})
+	require.ErrorContains(t, c.admin.Scrub(c.ctx, true), "blocked")
+	damaged, err := c.admin.ListDamagedObjects(c.ctx,
+		dataadmin.DamageRequest{MinCondition: redundancy.Unverified, Limit: 10})
+	require.NoError(t, err)
+	require.Len(t, damaged.Objects, len(objects))
 }

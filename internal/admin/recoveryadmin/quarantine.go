@@ -121,9 +121,10 @@ func (client *Client) scrubRestoredRows(ctx context.Context, restore cluster.Res
 		}
 	}
 	scrubErr := client.WaitForSummary(ctx, func(summary reporting.Summary) (string, error) {
+		// A blocked repair may need the space that only the release frees. Undecodable blocks matter only if they belong
+		// to an object.
 		pending, err := dataadmin.CheckScrubProgress(summary)
-		if summary.Scrub.VolumeCount == 0 {
-			// Undecodable blocks matter only if they belong to an object.
+		if summary.Scrub.VolumeCount == summary.DecodablePartialScrubCount {
 			err = nil
 		}
 		return pending, err

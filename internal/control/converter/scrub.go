@@ -82,10 +82,11 @@ func (runner *stepRunner) scrubRows(
 		}
 		return err
 	})
-	// Shards are in slot order, so the data shards come first. The equations need all of them.
+	// Shards are in slot order, so the data shards come first. The equations need all of them, and only those of the
+	// current layout can be compared with the digests.
 	data := signatures[:min(usedSlots, len(stored))]
-	hasAllData := len(stored) >= usedSlots && stored[usedSlots-1].Role.IsData() &&
-		!slices.Contains(targets, stored[usedSlots-1])
+	hasAllData := len(stored) >= usedSlots && slices.EqualFunc(stored[:usedSlots], runner.state.Shards[:usedSlots],
+		func(scrubbed, current volumemeta.Shard) bool { return scrubbed.Number == current.Number })
 	if err != nil || !hasAllData || slices.ContainsFunc(data, func(signature []byte) bool { return signature == nil }) {
 		return findings, err
 	}

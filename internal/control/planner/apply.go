@@ -205,7 +205,7 @@ func ApplyScrub(
 	volume *volumemeta.Volume, environment Environment, findings Findings, batch volumemeta.RowBatch,
 ) *volumemeta.Volume {
 	next := applyDamage(volume, findings)
-	scrubbed := filterShards(volume.Shards, environment.Map.IsShardHealthy)
+	scrubbed := listScrubbedShards(volume, environment.Map)
 	if !findings.confirmsAll(scrubbed) {
 		// Damage that the scrub itself has found casts no doubt on its earlier batches.
 		next.Scrub = volume.CloneVolume().Scrub
@@ -221,8 +221,13 @@ func ApplyScrub(
 			}
 		}
 	}
-	started := GetScrubProgress(volume, environment).Started
-	if started.IsPartial || len(scrubbed) < len(volume.Shards) {
+	progress := GetScrubProgress(volume, environment)
+	started := progress.Started
+	if started.IsPartial || !slices.Equal(scrubbed, volume.Shards) {
+		if !started.IsPartial && progress.NextBlock > 0 {
+			// The earlier batches have verified the current layout, and no retiring shard.
+			scrubbed = filterShards(volume.Shards, environment.Map.IsShardHealthy)
+		}
 		var numbers []uint32
 		for _, entry := range slices.DeleteFunc(scrubbed, started.OmitsShard) {
 			numbers = append(numbers, entry.Number)

@@ -5,12 +5,13 @@ import (
 	"slices"
 
 	"restripe/internal/base/qos"
+	"restripe/internal/cluster"
 	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/shard"
 )
 
-// decideScrub waits for a shard that will soon return, be audited or be repaired. Otherwise it verifies the
-// healthy shards, so that their damage does not accumulate, and again whenever an omitted shard has become healthy.
+// decideScrub waits for a shard that will soon return, be audited or be repaired. Otherwise it verifies
+// listScrubbedShards, so that their damage does not accumulate, and again whenever an omitted shard has become healthy.
 func decideScrub(view *volumeView) Step {
 	if !view.isScrubDue() && !canExtendPartialScrub(view) {
 		return Step{}
@@ -19,10 +20,36 @@ func decideScrub(view *volumeView) Step {
 		return newWait(err)
 	}
 	step := newScrubStep(view)
-	step.Shards = filterShards(view.Shards, view.Map.IsShardHealthy)
+	step.Shards = listScrubbedShards(&view.Volume, view.Map)
 	step.IsPeriodic = view.Verified.Epoch >= view.Map.ScrubEpoch && !view.hasShardsToRetire() &&
 		!view.Verified.IsPartial && !view.Verified.Time.IsZero()
 	return step
+}
+
+// listScrubbedShards returns the healthy shards of the current layout, in slot order. It substitutes a healthy retiring
+// shard of the same role for an unhealthy one, because that serves the reads.
+func listScrubbedShards(volume *volumemeta.Volume, clusterMap *cluster.Map) (shards []volumemeta.Shard) {
+	for _, entry := range volume.Shards {
+		if clusterMap.IsShardHealthy(entry) {
+			shards = append(shards, entry)
+		} else if index := slices.IndexFunc(volume.Retiring, func(retiring volumemeta.Shard) bool {
+			return retiring.Role == entry.Role && clusterMap.IsShardHealthy(retiring)
+		}); index >= 0 {
+			shards = append(shards, volume.Retiring[index])
+		}
+	}
+	return shards
+}
+
+// IsDecodableAfterPartialScrub reports whether the latest scrub request has ended in a partial scrub, and the healthy
+// shards that it has verified suffice to decode every row.
+func IsDecodableAfterPartialScrub(state volumemeta.VolumeState, clusterMap *cluster.Map) bool {
+	if !state.Verified.IsPartial || state.Verified.Epoch < clusterMap.ScrubEpoch {
+		return false
+	}
+	state.Shards = slices.DeleteFunc(listScrubbedShards(&state.Volume, clusterMap), state.Verified.OmitsShard)
+	state.Retiring = nil
+	return GetFaultTolerance(clusterMap, state) >= 0
 }
 
 // newScrubStep requires a healthy layout.
@@ -47,11 +74,8 @@ func IsScrubOverdue(volume *volumemeta.Volume, environment Environment) bool {
 }
 
 func canExtendPartialScrub(view *volumeView) bool {
-	isVerifiable := func(entry volumemeta.Shard) bool {
-		return view.Verified.OmitsShard(entry) && !view.isUnhealthy(entry)
-	}
-	return view.Verified.IsPartial && (slices.ContainsFunc(view.Shards, isVerifiable) ||
-		!slices.ContainsFunc(view.Shards, view.isUnhealthy))
+	return view.Verified.IsPartial && (!slices.ContainsFunc(view.Shards, view.isUnhealthy) ||
+		slices.ContainsFunc(listScrubbedShards(&view.Volume, view.Map), view.Verified.OmitsShard))
 }
 
 // PreferRequestedScrub replaces the Begin or Build of a conversion by the scrub that an administrator has requested. It
@@ -81,7 +105,9 @@ type ScrubTarget struct {
 func ListScrubTargets(state volumemeta.VolumeState, environment Environment) (targets []ScrubTarget) {
 	view, allBlocks := &volumeView{Environment: environment, VolumeState: state}, shard.NewRanges(0, math.MaxInt64)
 	for _, entry := range view.listStripeParity() {
-		targets = append(targets, ScrubTarget{entry, allBlocks})
+		if !slices.Contains(listScrubbedShards(&view.Volume, view.Map), entry) {
+			targets = append(targets, ScrubTarget{entry, allBlocks})
+		}
 	}
 	for _, operation := range []*volumemeta.Operation{view.Operation, view.Suspended} {
 		if operation == nil {

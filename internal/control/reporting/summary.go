@@ -68,6 +68,9 @@ type Summary struct {
 	// collection request have yet to finish.
 	Conversion, Repair, Scrub, Collection Backlog
 	Packing                               PackingSummary
+	// DecodablePartialScrubCount is the number of volumes in Scrub that are planner.IsDecodableAfterPartialScrub. A
+	// leader without level 5 reports 0.
+	DecodablePartialScrubCount int `cbor:",omitempty"`
 	// PackedOldCopyBytes have been moved out of packed rows, and keep those stored. Packing.DeadBytes omits a row
 	// without live members.
 	PackedOldCopyBytes int64
@@ -229,6 +232,7 @@ func (summary *Summary) addSummary(other Summary) {
 	summary.AddConversionBacklog(other.Conversion, other.OldestUnconverted)
 	summary.Repair.AddBacklog(other.Repair)
 	summary.Scrub.AddBacklog(other.Scrub)
+	summary.DecodablePartialScrubCount += other.DecodablePartialScrubCount
 	summary.Collection.AddBacklog(other.Collection)
 	summary.Outbox.addBacklog(other.Outbox)
 	summary.Packing.AddSummary(other.Packing)

@@ -100,6 +100,7 @@ type volumeSummary struct {
 	// createdInWaveAt is zero if the volume's data may precede the latest wave, as that of any packed volume does.
 	createdInWaveAt                       time.Time
 	conversion, repair, scrub, collection reporting.Backlog
+	isDecodableAfterPartialScrub          bool
 	// waveCohorts are the keys of Summary.ConversionByCohort to which conversion belongs.
 	waveCohorts []string
 }
@@ -132,6 +133,7 @@ func (summary *volumeSummary) addBacklogs(clusterMap *cluster.Map, state volumem
 	}
 	if state.Verified.Epoch < clusterMap.ScrubEpoch || state.Verified.IsPartial {
 		summary.scrub.AddVolume(state.ID, step.OmitBlockedConversion())
+		summary.isDecodableAfterPartialScrub = planner.IsDecodableAfterPartialScrub(state, clusterMap)
 	}
 	isReclaiming := slices.Contains([]planner.Action{planner.Audit, planner.Retire, planner.RetireLeaving,
 		planner.Delete}, step.Action)
@@ -202,6 +204,9 @@ func (entry *Entry) addToSummary(summary *reporting.Summary) {
 	}
 	summary.Repair.AddBacklog(volume.repair)
 	summary.Scrub.AddBacklog(volume.scrub)
+	if volume.isDecodableAfterPartialScrub {
+		summary.DecodablePartialScrubCount++
+	}
 	summary.Packing.AddSummary(reporting.PackingSummary{UnpackedBytes: usage.UnpackedBytes, DeadBytes: usage.DeadBytes})
 	if entry.State.Kind == volumemeta.PackedVolume {
 		summary.PackedOldCopyBytes += usage.OldCopyBytes
