@@ -63,6 +63,19 @@ func TestRevokedNameHasNoValidCertificateUntilItIsReissued(t *testing.T) {
 	}
 }
 
+// F1267: a restore omits the certificates that were issued after its backup from the list.
+func TestRevocationOfAnUnlistedNameTakesEffect(t *testing.T) {
+	c := startCluster(t, newRepairOptions(erasure.Nested, wideProfile))
+	issuer, err := config.LoadIssuer(filepath.Dir(c.admin.CredentialsFile))
+	require.NoError(t, err)
+	path := filepath.Join(t.TempDir(), "unlisted.pem")
+	require.NoError(t, issuer.IssueFile(path, rpc.Holder{Name: "alice"}, config.RoleAdmin))
+	require.NoError(t, c.probeWithFile(path))
+	_, err = c.admin.RevokeCertificates(c.ctx, "alice", false)
+	require.ErrorIs(t, c.probeWithFile(path), rpc.ErrRevoked)
+	require.ErrorContains(t, err, "check its spelling")
+}
+
 // L33.
 func TestRemovalWaitsUntilNoOtherNodeUsesTheCertificate(t *testing.T) {
 	c := startCluster(t, newRepairOptions(erasure.Nested, wideProfile))

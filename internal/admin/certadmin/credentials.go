@@ -201,9 +201,9 @@ func (client *Client) RevokeCertificates(
 	reports = slices.DeleteFunc(reports, func(report CertificateReport) bool {
 		return report.Serial != serial && (report.Name != selector || selector == "")
 	})
+	clusterMap := client.Cluster.GetMap()
 	if len(reports) == 0 && serialErr != nil {
-		return nil, errkind.NotFound.Errorf(
-			"no listed certificate has the name %q: pass its serial number, or --file", selector)
+		return nil, client.revokeUnlistedName(ctx, clusterMap, selector)
 	} else if len(reports) == 0 {
 		reports = append(reports, CertificateReport{Serial: serial})
 	}
@@ -212,7 +212,6 @@ func (client *Client) RevokeCertificates(
 		reports[index].IsRevoked = true
 		request.Serials = append(request.Serials, reports[index].Serial)
 	}
-	clusterMap := client.Cluster.GetMap()
 	switch isName := reports[0].Name == selector; {
 	case isName && clusterMap.FormatVersion >= release.Level5:
 		request.Name = selector
@@ -229,4 +228,21 @@ func (client *Client) RevokeCertificates(
 		return nil, err
 	}
 	return reports, client.WaitForRevocations(ctx)
+}
+
+// revokeUnlistedName fails with errkind.NotFound also after it has revoked name. A restore or a rotation can omit a
+// valid certificate from the list, but a typing error has the same effect and must not count as a success.
+func (client *Client) revokeUnlistedName(ctx context.Context, clusterMap *cluster.Map, name string) error {
+	notFoundErr := errkind.NotFound.Errorf("no listed certificate has the name %q", name)
+	if clusterMap.FormatVersion < release.Level5 || config.ValidateName("name", name) != nil {
+		return fmt.Errorf("%w: pass its serial number, or --file", notFoundErr)
+	}
+	request := membership.RevocationRequest{Name: name}
+	if _, err := adminconn.CallRoot(ctx, client.Conn, membership.RevokeCertificates, request); err != nil {
+		return err
+	}
+	if err := client.WaitForRevocations(ctx); err != nil {
+		return err
+	}
+	return fmt.Errorf("%w, so check its spelling; every unlisted certificate with that name is now revoked", notFoundErr)
 }
