@@ -230,6 +230,31 @@ func TestMasterKeyReachesOnlyGatewaysAndIsNeverReplaced(t *testing.T) {
 }
 
 // F1002.
+// F1330: the directory of a former gateway never gets a later key, so it cannot show that its own has been retired.
+func TestDirectoryOfAFormerGatewayKeepsItsRetiredMasterKey(t *testing.T) {
+	directory, options := t.TempDir(), NewDefaultOptions()
+	keys := keyring.MasterKeys{keyring.GenerateMasterKey(), keyring.GenerateMasterKey()}
+	rotated, err := keyring.NewRing(keys[:1]).RotateKeys(keys)
+	require.NoError(t, err)
+	deployKeys := func(gatewayHost string, masters keyring.MasterKeys, ringErr error) error {
+		hosts, err := ParseHosts(gatewayHost + " roles=gateway\nb roles=metadata,storage")
+		require.NoError(t, err)
+		require.NoError(t, config.WriteMasterKeys(filepath.Join(directory, config.MasterKeyFileName), masters))
+		options.FetchKeyRing = func() (keyring.Ring, error) { return rotated, ringErr }
+		_, err = WriteFiles(directory, hosts, options)
+		return err
+	}
+	require.NoError(t, deployKeys("former", keys[:1], nil))
+	require.ErrorContains(t, deployKeys("current", keys[1:], os.ErrDeadlineExceeded), "lacks master key",
+		"no listed host has a copy that could show the loss of a key")
+	require.NoError(t, deployKeys("current", keys, nil))
+	require.NoError(t, deployKeys("current", keys[1:], nil))
+	require.NoError(t, deployKeys("current", keys[1:], os.ErrDeadlineExceeded))
+	copied, err := keyring.ReadMasterKeys(filepath.Join(directory, hostsSubdirectory, "former", config.MasterKeyFileName))
+	require.NoError(t, err)
+	require.Equal(t, keys[:1], copied)
+}
+
 func TestOnlyARetiredMasterKeyLeavesTheGateways(t *testing.T) {
 	directory, options := t.TempDir(), NewDefaultOptions()
 	hosts, err := ParseHosts("a roles=gateway\nb roles=metadata,storage")

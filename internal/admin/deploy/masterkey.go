@@ -17,7 +17,9 @@ import (
 // loadMasterKeys creates the master key of a new cluster. It returns none for an existing cluster that has none.
 // It fails if a host's directory has a key that the administrator's file lacks, because that key would be overwritten,
 // unless the cluster has retired it.
-func loadMasterKeys(directory string, fetchRing func() (keyring.Ring, error)) (keyring.MasterKeys, error) {
+func loadMasterKeys(
+	directory string, nodes []config.Server, fetchRing func() (keyring.Ring, error),
+) (keyring.MasterKeys, error) {
 	if err := config.CreateFirstMasterKey(directory); err != nil {
 		return nil, err
 	}
@@ -26,13 +28,12 @@ func loadMasterKeys(directory string, fetchRing func() (keyring.Ring, error)) (k
 	if err != nil {
 		return nil, err
 	}
-	copyPaths, err := fs.Glob(os.DirFS(directory), hostsSubdirectory+"/*/"+config.MasterKeyFileName)
+	copyPaths, err := listMasterKeyCopies(directory, nodes)
 	if err != nil {
 		return nil, err
 	}
 	fetchRing = sync.OnceValues(fetchRing)
 	for _, copyPath := range copyPaths {
-		copyPath = filepath.Join(directory, copyPath)
 		copied, err := keyring.ReadMasterKeys(copyPath)
 		if err != nil {
 			return nil, err
@@ -56,6 +57,30 @@ func loadMasterKeys(directory string, fetchRing func() (keyring.Ring, error)) (k
 		}
 	}
 	return masters, nil
+}
+
+// listMasterKeyCopies returns the paths of the copies on the hosts of nodes. The directory of another host is never
+// rewritten, and lacks the later keys, so its copy counts only if there is no other.
+func listMasterKeyCopies(directory string, nodes []config.Server) ([]string, error) {
+	paths, err := fs.Glob(os.DirFS(directory), hostsSubdirectory+"/*/"+config.MasterKeyFileName)
+	if err != nil {
+		return nil, err
+	}
+	isListed := map[string]bool{}
+	for _, node := range nodes {
+		isListed[getNodeDirectory(directory, node)] = true
+	}
+	var listedPaths []string
+	for index, path := range paths {
+		paths[index] = filepath.Join(directory, path)
+		if isListed[filepath.Dir(paths[index])] {
+			listedPaths = append(listedPaths, paths[index])
+		}
+	}
+	if len(listedPaths) == 0 {
+		return paths, nil
+	}
+	return listedPaths, nil
 }
 
 // writeHostMasterKeys gives masters to the hosts of gateways, and to no others.
