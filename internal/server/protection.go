@@ -17,6 +17,7 @@ import (
 	"restripe/internal/metadata"
 	"restripe/internal/rpc"
 	"restripe/internal/storage"
+	"restripe/internal/tablet/pebblefs"
 )
 
 var protectionFormat = statefile.Format[cluster.ProtectionRecord]{FileName: "protection.json", Version: 1}
@@ -97,7 +98,12 @@ func (file *protectionFile) storeRecord(_ context.Context, record cluster.Protec
 	if reflect.DeepEqual(record, saved) && file.isSynced {
 		return metadata.Empty{}, nil
 	}
-	if err := protectionFormat.Save(file.directory.fileSystem, file.directory.path, record); err != nil {
+	err := protectionFormat.Save(file.directory.fileSystem, file.directory.path, record)
+	// A node with a full disk stays up, so revocations and finalizations wait for it. loadRecord ignores a torn file.
+	if pebblefs.IsOutOfSpace(err) {
+		err = protectionFormat.Overwrite(file.directory.fileSystem, file.directory.path, record)
+	}
+	if err != nil {
 		return metadata.Empty{}, err
 	}
 	file.saved.Store(&record)

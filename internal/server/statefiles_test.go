@@ -3,13 +3,17 @@ package server
 import (
 	"bytes"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/topology"
+	"restripe/internal/cluster"
+	"restripe/internal/rpc/rpctest"
 	"restripe/internal/storage"
 )
 
@@ -45,6 +49,36 @@ func TestFlippedBitDoesNotChangeTheLoadedLineage(t *testing.T) {
 			require.Equal(t, expected, loaded, "%s", corrupted)
 		}
 	}
+}
+
+// F1331.
+func TestProtectionRecordIsStoredOnAFullDisk(t *testing.T) {
+	path, credentials := t.TempDir(), rpctest.NewCredentials(t)
+	var isFull, mayGrow bool
+	directory := nodeDirectory{errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		isAppend := operation.Kind == errorfs.OpFileWriteAt && operation.Offset > 0
+		if isFull && (operation.Kind == errorfs.OpFileWrite || isAppend && !mayGrow) {
+			return syscall.ENOSPC
+		}
+		return nil
+	})), path}
+	storeAndReload := func(rack string) (string, error) {
+		var file, reloaded protectionFile
+		require.NoError(t, file.loadRecord(directory, credentials))
+		_, err := file.storeRecord(t.Context(), cluster.ProtectionRecord{Labels: cluster.NodeLabels{Rack: rack}})
+		require.NoError(t, reloaded.loadRecord(directory, credentials))
+		return reloaded.getRecord().Labels.Rack, err
+	}
+	for index, rack := range []string{"first", "a longer name", "short"} {
+		isFull, mayGrow = index > 0, true
+		stored, err := storeAndReload(rack)
+		require.NoError(t, err)
+		require.Equal(t, rack, stored)
+	}
+	mayGrow = false
+	stored, err := storeAndReload("a name that needs another block")
+	require.ErrorIs(t, err, syscall.ENOSPC)
+	require.Equal(t, "short", stored)
 }
 
 func TestRootFileRefusesCorruptionAndUnknownFormats(t *testing.T) {

@@ -8,6 +8,7 @@
 package statefile
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -119,6 +120,35 @@ func (format Format[State]) Save(fileSystem vfs.FS, directory string, state Stat
 		return err
 	}
 	if err := fileSystem.Rename(path+TemporarySuffix, path); err != nil {
+		return err
+	}
+	return SyncDirectory(fileSystem, directory)
+}
+
+// Overwrite is Save for a full file system, where it succeeds if the blocks of the existing file can hold state. It is
+// not atomic: a power loss can leave a file that is errkind.Corrupt.
+func (format Format[State]) Overwrite(fileSystem vfs.FS, directory string, state State) error {
+	content, err := format.Encode(state)
+	if err != nil {
+		return err
+	}
+	path := filepath.Join(directory, format.FileName)
+	info, err := fileSystem.Stat(path)
+	if err != nil {
+		return err
+	}
+	file, err := fileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	// JSON permits trailing spaces, so the old state stays valid if the file cannot grow.
+	size := max(len(content), int(info.Size()))
+	padded := bytes.Repeat([]byte{' '}, size)
+	if _, err = file.WriteAt(padded[info.Size():], info.Size()); err == nil {
+		copy(padded, content)
+		_, err = file.WriteAt(padded, 0)
+	}
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
 	return SyncDirectory(fileSystem, directory)
