@@ -344,22 +344,28 @@ func (client *Client) clearMaintenance(
 
 // listAwaitedNodes names those of nodes that are expected back and not up. initial has their records from the start of
 // the wait. Unless areNamed is set, it omits the nodes that were lost then, and those that the maintenance of the
-// others does not cover. It fails if a node has become lost because its maintenance has expired.
+// others does not cover. It fails if an awaited node has become lost, or if it would omit all nodes as lost.
 func listAwaitedNodes(
 	initial, nodes []cluster.Node, unresponsive []topology.NodeID, areNamed bool,
 ) (names []string, err error) {
-	wasInMaintenance := map[string]bool{}
+	wasInMaintenance, wasLost := map[string]bool{}, map[string]bool{}
 	for _, node := range initial {
-		if node.IsInMaintenance() && node.State != cluster.NodeLost {
+		if node.State == cluster.NodeLost {
+			wasLost[node.Name] = true
+		} else if node.IsInMaintenance() {
 			wasInMaintenance[node.Name] = true
 		}
 	}
+	if !areNamed && len(wasLost) > 0 && len(wasLost) == len(initial) {
+		return nil, errkind.Conflict.Errorf("every selected node is lost: start them, or name them to wait for them")
+	}
 	for _, node := range nodes {
-		switch isLost := node.State == cluster.NodeLost; {
-		case node.State == cluster.NodeUp && !slices.Contains(unresponsive, node.ID):
-		case isLost && wasInMaintenance[node.Name]:
+		isExpected := areNamed || wasInMaintenance[node.Name] || !wasLost[node.Name] && len(wasInMaintenance) == 0
+		switch {
+		case !isExpected || node.State == cluster.NodeUp && !slices.Contains(unresponsive, node.ID):
+		case node.State == cluster.NodeLost && !wasLost[node.Name]:
 			return nil, errkind.Conflict.Errorf("node %s has not returned from its maintenance, and is lost", node.Name)
-		case areNamed || wasInMaintenance[node.Name] || !isLost && len(wasInMaintenance) == 0:
+		default:
 			names = append(names, node.Name)
 		}
 	}

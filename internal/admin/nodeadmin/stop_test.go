@@ -168,6 +168,22 @@ func TestMaintenanceAwaitsOnlyTheNodesThatItHasStopped(t *testing.T) {
 	require.ErrorContains(t, err, "node stopped has not returned")
 }
 
+// F1266.
+func TestWaitFailsForNodesWhoseMaintenanceHasExpiredBeforeIt(t *testing.T) {
+	down, lost := newStoppedNode("stopped", cluster.NodeDown, 0), newStoppedNode("stopped", cluster.NodeLost, 0)
+	returned := newStoppedNode("returned", cluster.NodeUp, 0)
+	for _, areNamed := range []bool{false, true} {
+		_, err := listAwaitedNodes([]cluster.Node{returned, down}, []cluster.Node{returned, lost}, nil, areNamed)
+		require.ErrorContains(t, err, "node stopped has not returned")
+	}
+	_, err := listAwaitedNodes([]cluster.Node{lost}, []cluster.Node{lost}, nil, false)
+	require.ErrorContains(t, err, "every selected node is lost")
+
+	awaited, err := listAwaitedNodes([]cluster.Node{returned, lost}, []cluster.Node{returned, lost}, nil, false)
+	require.NoError(t, err, "an earlier loss in a rack that has returned")
+	require.Empty(t, awaited)
+}
+
 // F804. Gateway 1 is stopped, and gateway 2 remains.
 func TestGatewayThatCannotServeDoesNotRemain(t *testing.T) {
 	first, second := map[topology.NodeID]string{1: "failure"}, map[topology.NodeID]string{2: "failure"}
