@@ -3,6 +3,7 @@ package test
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -246,8 +247,23 @@ func TestColdStartWaitsForServersWhoseNamesAdditionalServersHave(t *testing.T) {
 	require.Contains(t, c.runAdminCommand("settings"), "7h")
 }
 
-// The last write is on the 4 voters of one rack, which get old disks, and on 3 others, which start last.
 func TestColdStartInThreeRacksOutlastsARackOfOldDisks(t *testing.T) {
+	checkColdStartWithRackOfOldDisks(t, func(c *roleCluster, stale []string) { c.startNodes(stale...) })
+}
+
+// F1265: disks from before a finalization do not show the cluster's level, and no running seed tells it to their nodes.
+func TestColdStartOutlastsARackOfOldDisksWithoutTheLevel(t *testing.T) {
+	checkColdStartWithRackOfOldDisks(t, func(c *roleCluster, stale []string) {
+		for _, name := range stale {
+			require.NoError(t, os.RemoveAll(filepath.Join(c.nodes[name].Directory, "protection.json")))
+		}
+		c.startNodes(stale...)
+		c.requireNoRootLeader(stale, time.Second)
+	})
+}
+
+// The last write is on the 4 voters of one rack, which get old disks, and on 3 others, which start last.
+func checkColdStartWithRackOfOldDisks(t *testing.T, startStaleNodes func(c *roleCluster, stale []string)) {
 	c := startRoleClusterWithRacks(t, 12, 3, "1h")
 	stale := slices.DeleteFunc(slices.Clone(c.metadataNames), func(name string) bool { return c.nodes[name].Rack != "m00" })
 	intact := slices.DeleteFunc(slices.Clone(c.metadataNames), func(name string) bool { return c.nodes[name].Rack == "m00" })
@@ -263,7 +279,8 @@ func TestColdStartInThreeRacksOutlastsARackOfOldDisks(t *testing.T) {
 	c.killAllNodes()
 	c.revertDisks(stale...)
 
-	c.startNodes(slices.Concat(stale, lagging, c.storageNames)...)
+	startStaleNodes(c, stale)
+	c.startNodes(slices.Concat(lagging, c.storageNames)...)
 	c.requireNoRootLeader(slices.Concat(stale, lagging), 5*time.Second)
 	c.startNodes(holders[0])
 	c.waitForStatus("the root has a leader", func(statusadmin.Status) bool { return true })

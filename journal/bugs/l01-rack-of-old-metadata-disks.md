@@ -4,7 +4,7 @@
 - **Cause.** With 12 servers in 3 racks, a write can be on the 4 voters of one rack and 3 others. A cold start heard 9, and assumed 3 old disks.
 - **The trade-off.** A write is on q of n voters. Starting without any 3 and tolerating a rack of m old disks needs q > m + 3, and in 3 racks m is at least n/3. That first holds for n = 18, and a tablet has at most 16 voters.
   So one of the two must yield. A first attempt kept the cold start, and added a warning.
-- **Fix.** From level 5 on, a poll reply names the rack in its sender's configuration, and a recovery discounts the largest rack that has replied if that exceeds the usual count.
+- **Fix.** At every level ([F1265](f1265-old-disks-omit-their-rack.md)), a poll reply names the rack in its sender's configuration, and a recovery discounts the largest rack that has replied if that exceeds the usual count.
   Only a rack's replies can be stale replies, so the racks of silent voters do not matter. A rack from which half of the voters have replied is omitted: the tablet does not survive it, and a cluster in one rack must start as before.
 
 | Option | Verdict |

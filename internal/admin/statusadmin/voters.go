@@ -47,7 +47,7 @@ func getMinVoterCount(clusterMap *cluster.Map) int {
 	return voterCount
 }
 
-// hasRackAwareRecovery reports whether a recovery assumes that all disks of a rack may be old.
+// hasRackAwareRecovery reports whether every binary that may run assumes that all disks of a rack may be old.
 func hasRackAwareRecovery(clusterMap *cluster.Map) bool {
 	return clusterMap.FormatVersion >= release.Level5
 }
@@ -57,7 +57,7 @@ func hasRackAwareRecovery(clusterMap *cluster.Map) bool {
 func getColdStartToleranceByRacks(clusterMap *cluster.Map) int {
 	tolerance := math.MaxInt
 	for _, entry := range clusterMap.Tablets {
-		if !hasRackAwareRecovery(clusterMap) || entry.IsChanging() {
+		if entry.IsChanging() {
 			continue
 		}
 		rackSizes := slices.Collect(maps.Values(clusterMap.CountVotersByRack(entry.Members)))
