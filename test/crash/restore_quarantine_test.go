@@ -15,6 +15,7 @@ import (
 	"restripe/internal/config"
 	"restripe/internal/devtools/workload"
 	"restripe/internal/erasure"
+	"restripe/internal/shard"
 	"restripe/internal/storage/shardstore"
 	"restripe/internal/storage/shardstore/memfs"
 )
@@ -278,7 +279,8 @@ func restoreMovedShardsWithoutSpace(
 	c.wipeMetadata()
 	changeFiles(c, holders[:5])
 	for _, node := range c.storageNodes {
-		node.shardDisk.SetCapacity(node.sumAllocatedBytes() + chunkSize)
+		// The allocated bytes can still fall, so a capacity near them could admit the repair of one row.
+		node.shardDisk.SetCapacity(shard.BlockSize)
 	}
 	c.restoreMetadata(directory)
 	return c, objects
