@@ -7,4 +7,4 @@
 - **Rejected.** Not waiting for the node would let it write formats of a level that its directory does not show. A reserve file is missing on a disk that was full before the upgrade, and other writers can take its blocks.
 - **Test.** `TestProtectionRecordIsStoredOnAFullDisk`.
 - **Cost.** A power loss during that write can tear the file. The node then ignores it, and the root sends it again.
-- **Limit.** The commands still wait, and name the node, if the record outgrows its last block, or the file system copies on write. That is about 1 in 100 revocations with blocks of 4 KiB.
+- **Open.** The commands still wait, and name the node, if the record outgrows its last block, or the file system copies on write. That is about 1 in 100 revocations with blocks of 4 KiB. `f1331_record_outgrows_a_full_disk.py` shows it.
