@@ -77,13 +77,17 @@ func writeJSON(writer http.ResponseWriter, document any) {
 
 // serveSnapshot includes the age, so that the page does not depend on the browser's clock.
 func (monitor *Monitor) serveSnapshot(writer http.ResponseWriter, _ *http.Request) {
-	latest := monitor.latest.Load()
+	latest, usage := monitor.latest.Load(), monitor.usage.Load()
 	writeJSON(writer, struct {
 		*snapshot
 		Usage           *usageSnapshot `json:"usage"`
 		AgeSeconds      float64        `json:"age_seconds"`
+		UsageAgeSeconds float64        `json:"usage_age_seconds"`
 		IntervalSeconds float64        `json:"interval_seconds"`
-	}{latest, monitor.usage.Load(), time.Since(latest.ObservedAt).Seconds(), monitor.interval.Seconds()})
+	}{
+		latest, usage, time.Since(latest.ObservedAt).Seconds(), time.Since(usage.ObservedAt).Seconds(),
+		monitor.interval.Seconds(),
+	})
 }
 
 // serveTargets answers Prometheus's HTTP service discovery with one target per node.

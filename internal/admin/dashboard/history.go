@@ -75,9 +75,7 @@ func derivePoint(window []sample) point {
 		return derived
 	}
 	derived.CapBytesPerSecond = &last.capBytesPerSecond
-	first := window[slices.IndexFunc(window, func(entry sample) bool {
-		return entry.wave != nil && entry.wave.WaveID == last.wave.WaveID
-	})]
+	first := selectRateBaseline(window)
 	if seconds := last.time.Sub(first.time).Seconds(); seconds > 0 {
 		derived.ConversionBytesPerSecond = new(
 			float64(max(0, last.wave.Measured.NetworkBytes-first.wave.Measured.NetworkBytes)) / seconds)
@@ -89,6 +87,25 @@ func derivePoint(window []sample) point {
 	return derived
 }
 
+// selectRateBaseline returns the sample from which the rate of the last sample's wave is measured. That is the first
+// since which the wave has been running without interruption, so a pause or a closed window lowers no later rate.
+// If there is none, it is the wave's previous sample, so a wave that has stopped does not keep its former rate.
+func selectRateBaseline(window []sample) sample {
+	lastIndex := len(window) - 1
+	isSameWave := func(index int) bool {
+		return index >= 0 && window[index].wave != nil && window[index].wave.WaveID == window[lastIndex].wave.WaveID
+	}
+	index := lastIndex
+	for isSameWave(index-1) && window[index-1].wave.State == waveadmin.ConversionRunning &&
+		window[index].wave.State == waveadmin.ConversionRunning {
+		index--
+	}
+	if index == lastIndex && isSameWave(index-1) {
+		index--
+	}
+	return window[index]
+}
+
 // estimateRemainingSeconds extrapolates the progress between two reports that are seconds apart. The result is 0 or
 // infinite if that is impossible.
 //
@@ -96,7 +113,7 @@ func derivePoint(window []sample) point {
 // those, but overstates the time while volumes are partly built. So it counts only up to the time in which their
 // transfers could be repeated from the start.
 func estimateRemainingSeconds(earlier, later *waveadmin.ConversionReport, seconds float64) float64 {
-	if later.State != waveadmin.ConversionRunning {
+	if earlier.State != waveadmin.ConversionRunning || later.State != waveadmin.ConversionRunning {
 		return 0
 	}
 	extrapolate := func(remaining, progress int64) float64 {

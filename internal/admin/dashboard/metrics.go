@@ -264,7 +264,7 @@ func (gauges gaugeWriter) writeWave(wave *waveadmin.ConversionReport, latest poi
 			gauges.write(name, help, *value, nil)
 		}
 	}
-	writeIfKnown("restripe_wave_network_bytes_per_second", "Network rate of the active wave in the last minute.",
+	writeIfKnown("restripe_wave_network_bytes_per_second", "Network rate of the active wave in the last minute, without pauses.",
 		latest.ConversionBytesPerSecond)
 	writeIfKnown("restripe_wave_cap_bytes_per_second", "Sum of the conversion caps of the active wave's nodes.",
 		latest.CapBytesPerSecond)

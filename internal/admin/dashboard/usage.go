@@ -3,7 +3,9 @@ package dashboard
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -19,13 +21,16 @@ const (
 	shownBucketCount   = 3
 )
 
-// usageSnapshot is the immutable result of the latest poll of the usage.
+// usageSnapshot is the immutable result of the polls of the usage so far.
 type usageSnapshot struct {
-	Error         string                        `json:"error,omitempty"`
-	Gap           string                        `json:"gap,omitempty"`
+	// Error is the failure of the latest poll, or its report's gap. The other exported fields are from the latest
+	// report without a gap, because a new leader of the root counts a silent tablet as empty.
+	Error string `json:"error,omitempty"`
+	// ObservedAt is zero before the first such report.
+	ObservedAt    time.Time                     `json:"observed_at,omitzero"`
 	CustomerCount int                           `json:"customer_count"`
 	Largest       []customeradmin.CustomerUsage `json:"largest_customers"`
-	// report is nil before the first poll, and after one that has failed.
+	// report is nil before the first poll, and while Error is set.
 	report *customeradmin.UsageReport
 }
 
@@ -33,11 +38,16 @@ func (monitor *Monitor) pollUsage(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	report, err := monitor.source.GetUsage(ctx, customeradmin.UsageQuery{AcceptsGap: true, AcceptsCached: true})
+	if err == nil && report.Gap != "" {
+		err = errors.New(report.Gap)
+	}
 	if err != nil {
-		monitor.usage.Store(&usageSnapshot{Error: err.Error()})
+		next := *monitor.usage.Load()
+		next.Error, next.report = err.Error(), nil
+		monitor.usage.Store(&next)
 		return err
 	}
-	next := &usageSnapshot{Gap: report.Gap, CustomerCount: len(report.Customers), report: report}
+	next := &usageSnapshot{ObservedAt: time.Now(), CustomerCount: len(report.Customers), report: report}
 	for _, customer := range selectLargest(report.Customers, shownCustomerCount) {
 		shown := *customer
 		shown.Buckets, shown.DeletedBuckets = selectLargest(customer.Buckets, shownBucketCount), nil
@@ -102,7 +112,7 @@ func (usageCollector) Describe(chan<- *prometheus.Desc) {}
 // Collect exports no figure of a report with a gap, so that none is too low.
 func (collector usageCollector) Collect(output chan<- prometheus.Metric) {
 	report := collector.monitor.usage.Load().report
-	if report == nil || report.Gap != "" {
+	if report == nil {
 		return
 	}
 	if collector.exportsBuckets {

@@ -43,14 +43,19 @@ func newRackLossStatus(totals reporting.RackLossTotals) *RackLossStatus {
 	return status
 }
 
-// addDownRacks puts the racks in which every node has failed before the problems, which they usually explain. A rack
-// whose data has been rebuilt is no problem by itself.
+// hasFailed is false for a node that is stopped for a maintenance.
+func (node NodeStatus) hasFailed() bool {
+	return node.State == cluster.NodeDown.String() && node.MaintenanceExpiry.IsZero() ||
+		node.State == cluster.NodeLost.String()
+}
+
+// addDownRacks puts the racks in which every node has failed, and then the other failed nodes, before the problems,
+// which they usually explain. A rack or node whose data has been rebuilt is no problem by itself.
 func (status *Status) addDownRacks() {
 	nodeCounts, failedCounts := map[string]int{}, map[string]int{}
 	for _, node := range status.Nodes {
 		nodeCounts[node.Rack]++
-		isDown := node.State == cluster.NodeDown.String() && node.MaintenanceExpiry.IsZero()
-		if isDown || node.State == cluster.NodeLost.String() {
+		if node.hasFailed() {
 			failedCounts[node.Rack]++
 		}
 	}
@@ -61,7 +66,11 @@ func (status *Status) addDownRacks() {
 		}
 	}
 	slices.SortFunc(status.DownRacks, func(a, b string) int { return cmp.Or(len(a)-len(b), cmp.Compare(a, b)) })
-	if len(status.DownRacks) == 0 || len(status.Problems) == 0 {
+	if len(status.Problems) == 0 {
+		return
+	}
+	status.addFailedNodes()
+	if len(status.DownRacks) == 0 {
 		return
 	}
 	failedCount := 0
@@ -73,6 +82,22 @@ func (status *Status) addDownRacks() {
 		english.PluralWord(rackCount, "rack", ""), describe.JoinNames(status.DownRacks),
 		english.PluralWord(rackCount, "is", "are"),
 		english.Plural(failedCount, "node", "")))
+}
+
+// addFailedNodes makes the failed nodes outside DownRacks the first problem. The reason of a backlog names only the
+// node that one of its volumes awaits.
+func (status *Status) addFailedNodes() {
+	var names []string
+	for _, node := range status.Nodes {
+		if node.hasFailed() && !slices.Contains(status.DownRacks, node.Rack) {
+			names = append(names, node.Name)
+		}
+	}
+	if len(names) > 0 {
+		slices.Sort(names)
+		status.Problems = slices.Insert(status.Problems, 0, fmt.Sprintf("%s down: %s",
+			english.Plural(len(names), "node is", "nodes are"), describe.JoinNames(names)))
+	}
 }
 
 // addFailureDomain counts data that awaits the conversion to a fitted profile as a problem. The repair backlog has

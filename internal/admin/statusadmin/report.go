@@ -36,7 +36,7 @@ type Status struct {
 	// MetadataBytes is the size of the live keys and values of all tablets, counted once per tablet.
 	MetadataBytes int64 `json:"metadata_bytes"`
 	// MinFaultTolerance is the number of further node losses that every object survives, metadata
-	// included. It is negative if some data is unreadable. Unless IsFaultToleranceKnown, it is the last known number.
+	// included. It is -1 if some data is unreadable. Unless IsFaultToleranceKnown, it is the last known number.
 	MinFaultTolerance            int           `json:"min_fault_tolerance"`
 	LogicalBytesByFaultTolerance map[int]int64 `json:"logical_bytes_by_fault_tolerance"`
 	// ColdStartTolerance is the number of metadata servers that can be absent when all others restart.

@@ -87,6 +87,7 @@ func TestStatusDistinguishesUnknownFromOutage(t *testing.T) {
 		"lagging minority":    {statusScenario{laggingCount: 3}, HealthDegraded, 2, true},
 		"late tablet, 3 down": {statusScenario{stale: late, downCount: 3}, HealthDegraded, 2, false},
 		"quorum is down":      {statusScenario{stale: late, downCount: 6}, HealthOutage, -1, true},
+		"9 voters are down":   {statusScenario{stale: late, downCount: 9}, HealthOutage, -1, true},
 		"members answer, no lead": {
 			statusScenario{stale: late, unresponsiveCount: 1, failure: "no leader"}, HealthOutage, -1, true,
 		},
@@ -169,4 +170,18 @@ func TestStatusWarnsOfTopologyThatExposesData(t *testing.T) {
 		require.NotContains(t, unchanged, expected)
 		require.Contains(t, getWarnings(change), expected)
 	}
+}
+
+// F825.
+func TestStatusNamesEveryFailedNodeOutsideTheDownRacks(t *testing.T) {
+	status := &Status{Problems: []string{"9 volumes await repair or audit: node n1 is down"}}
+	for index, state := range []string{"down", "down", "lost", "down", "down", "up", "up", "up", "up"} {
+		status.Nodes = append(status.Nodes,
+			NodeStatus{Name: fmt.Sprint("n", index), Rack: fmt.Sprint("r", 1+(index-1)%4), State: state})
+	}
+	status.Nodes[4].MaintenanceExpiry = time.Unix(1, 0)
+	status.addDownRacks()
+	require.Equal(t, []string{
+		"rack r0 is down, with 1 node", "3 nodes are down: n1, n2, n3", "9 volumes await repair or audit: node n1 is down",
+	}, status.Problems)
 }

@@ -89,6 +89,7 @@ func (status *Status) addUnansweredTablet(presence nodePresence, id tablet.ID, f
 	switch {
 	case tolerance < 0:
 		status.addProblem("tablet %d has no quorum without %s", id, english.WordSeries(downNames, "and"))
+		tolerance = -1
 	case failure != "" && unresponsiveCount <= tolerance:
 		status.addProblem("tablet %d has no working leader", id)
 		tolerance = -1

@@ -182,6 +182,10 @@ func printSummary(table io.Writer, status *statusadmin.Status) {
 	}
 	fmt.Fprintf(table, "Cold start:\ttolerates %s\n", coldStart)
 	fmt.Fprintf(table, "Fault tolerance:\t%s\n", formatFaultTolerance(status))
+	// The following figures describe only the shards, so they would count the objects of such a tablet as readable.
+	if status.UnavailableTabletCount > 0 {
+		return
+	}
 	for _, tolerance := range slices.Sorted(maps.Keys(status.LogicalBytesByFaultTolerance)) {
 		fmt.Fprintf(table, "  at tolerance %d:\t%s\n", tolerance,
 			FormatBytes(status.LogicalBytesByFaultTolerance[tolerance]))
@@ -221,6 +225,13 @@ func formatTotals(status *statusadmin.Status) string {
 func formatFaultTolerance(status *statusadmin.Status) string {
 	text := english.Plural(status.MinFaultTolerance, "further node loss", "")
 	switch {
+	case status.UnavailableTabletCount > 0:
+		return "none; unknown for the shards while " +
+			english.Plural(status.UnavailableTabletCount, "tablet is", "tablets are") + " unavailable"
+	case status.MinFaultTolerance < 0 && status.IsFaultToleranceKnown:
+		return "none; some data is unreadable"
+	case status.MinFaultTolerance < 0:
+		return "unknown; last known: some data was unreadable"
 	case status.IsFaultToleranceKnown:
 		return text
 	case status.MissingTabletCount > 0:

@@ -52,3 +52,20 @@ func TestStatusMarksFiguresThatAreNotCurrent(t *testing.T) {
 		require.Regexp(t, `(?s)Health: +unknown.*`+expectedPattern, output.String())
 	}
 }
+
+// F825.
+func TestStatusPrintsNoNegativeFaultTolerance(t *testing.T) {
+	for expectedPattern, status := range map[string]statusadmin.Status{
+		`none; unknown for the shards while 2 tablets are unavailable\n\n`: {
+			UnavailableTabletCount: 2, IsFaultToleranceKnown: true, LogicalBytesByFaultTolerance: map[int]int64{3: 1},
+			RackLoss: &statusadmin.RackLossStatus{MinFaultTolerance: 1},
+		},
+		`none; some data is unreadable\n`:                 {IsFaultToleranceKnown: true},
+		`unknown; last known: some data was unreadable\n`: {StaleTabletCount: 1},
+	} {
+		status.MinFaultTolerance = -1
+		var output strings.Builder
+		PrintStatus(&output, &status)
+		require.Regexp(t, `Fault tolerance: +`+expectedPattern, output.String())
+	}
+}

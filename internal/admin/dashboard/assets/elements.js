@@ -16,6 +16,16 @@ export function createTable(headings, rows) {
   return createElement("div", "table", createElement("table", "", createRow("th", headings), ...rows.map((row) => createRow("td", row))));
 }
 
+// replaceContent keeps the scroll container of the section's table in the document, and so its scroll position.
+export function replaceContent(section, children) {
+  const scroller = section.querySelector(":scope > .table"), index = children.findIndex((child) => child.className === "table");
+  if (!scroller || index < 0) return section.replaceChildren(...children);
+  for (const child of [...section.children]) if (child !== scroller) child.remove();
+  scroller.replaceChildren(...children[index].children);
+  scroller.before(...children.slice(0, index));
+  scroller.after(...children.slice(index + 1));
+}
+
 export function createBar(fraction, className) {
   const fill = createElement("div", className);
   fill.style.width = `${100 * Math.min(1, fraction || 0)}%`;

@@ -1,4 +1,4 @@
-import { formatDuration } from "./elements.js";
+import { formatDuration, replaceContent } from "./elements.js";
 import { createRackSection } from "./racks.js";
 import { createCharts, createCohorts, createEarlierWaves, createProblems, createSummary, createWave } from "./sections.js";
 import { createUsage } from "./usage.js";
@@ -19,14 +19,14 @@ const getElement = (id) => document.getElementById(id);
 let snapshot = null, receivedAt = 0;
 
 function renderRacks() {
-  getElement("racks").replaceChildren(...createRackSection(snapshot.racks, getElement("filter").value.trim().toLowerCase()));
+  replaceContent(getElement("racks"), createRackSection(snapshot.racks, getElement("filter").value.trim().toLowerCase()));
 }
 
 function acceptSnapshot(received) {
   const isNew = received.observed_at !== snapshot?.observed_at;
   [snapshot, receivedAt] = [received, Date.now()];
   if (!isNew) return;
-  for (const [id, createSection] of Object.entries(sections)) getElement(id).replaceChildren(...createSection(snapshot));
+  for (const [id, createSection] of Object.entries(sections)) replaceContent(getElement(id), createSection(snapshot));
   renderRacks();
 }
 

@@ -52,9 +52,16 @@ function createGapNotes({ stale_tablet_count: staleCount, missing_tablet_count: 
 // describeTolerance returns the figure and the note of its tile.
 function describeTolerance(status) {
   const tolerance = formatCount(status.min_fault_tolerance, "node"), unavailableCount = status.unavailable_tablet_count;
+  if (!status.fault_tolerance_known && status.min_fault_tolerance < 0) return ["unknown", "last known: some data was unreadable"];
   if (!status.fault_tolerance_known) return ["unknown", `${status.missing_tablet_count > 0 ? "at most" : "last known:"} ${tolerance}`];
   if (status.min_fault_tolerance >= 0) return [tolerance, "further losses that every object survives"];
   return ["Data unreadable", unavailableCount > 0 ? `${formatCount(unavailableCount, "metadata tablet")} unavailable` : "too many shards are missing"];
+}
+
+// createShardTolerances returns figures that describe only the shards. They would count the objects of an unavailable tablet as readable.
+function createShardTolerances(status) {
+  if (status.unavailable_tablet_count > 0) return [createNote("the tolerance of the shards is unknown")];
+  return [createToleranceShares(status), createRackToleranceNote(status), ...createRackLossNotes(status)];
 }
 
 export function createSummary({ status, racks, free_bytes: freeBytes, capacity_bytes: capacityBytes }) {
@@ -63,8 +70,7 @@ export function createSummary({ status, racks, free_bytes: freeBytes, capacity_b
   const isDataUnknown = status.missing_tablet_count > 0 && status.volume_count === 0;
   const overhead = status.logical_bytes > 0 ? `, ${(status.stored_bytes / status.logical_bytes).toFixed(2)}×` : "";
   return [
-    createTile("Fault tolerance", toleranceFigure, tolerance < 1, toleranceNote,
-      createToleranceShares(status), createRackToleranceNote(status), ...createRackLossNotes(status), ...createGapNotes(status)),
+    createTile("Fault tolerance", toleranceFigure, tolerance < 1, toleranceNote, ...createShardTolerances(status), ...createGapNotes(status)),
     createTile("Nodes down", `${failedCount.toLocaleString("en")} of ${nodes.length.toLocaleString("en")}`, failedCount > 0,
       `${racks.filter((rack) => rack.down).length} of ${formatCount(racks.length, "rack")} down`),
     createTile("Data", isDataUnknown ? "unknown" : formatBytes(status.logical_bytes), false,
@@ -105,7 +111,7 @@ export function createWave({ status, history }) {
     createElement("div", "heading", createElement("h2", "", `Wave ${wave.wave_id}: ${formatTargets(wave)}`), createElement("span", `badge ${wave.state}`, wave.state)),
     createElement("div", "heading", createElement("p", "figure", formatPercent(fraction)), createElement("span", "", describeTime(wave, history.at(-1).remaining_seconds))),
     createBar(fraction, "value"),
-    createNote(`${formatBytes(wave.converted_bytes)} of ${formatBytes(wave.logical_bytes)} converted, ${formatCount(wave.remaining_volume_count, "volume")} remaining`),
+    createNote(`${formatPercent(fraction)} of ${formatBytes(wave.logical_bytes)} done, ${formatCount(wave.remaining_volume_count, "volume")} remaining`),
     ...(wave.stale_seconds ? [createElement("p", "advice", `These figures are ${formatDuration(wave.stale_seconds)} old.`)] : []),
     ...wave.blocked.slice(0, maxProblemCount).map((blocked) => createElement("p", "bad", `Volume ${blocked.volume} is blocked: ${blocked.reason}`)),
     createElement("div", "columns costs",

@@ -1,4 +1,4 @@
-import { createBar, createElement, createNote, createTable, formatBytes, formatCount } from "./elements.js";
+import { createBar, createElement, createNote, createTable, formatBytes, formatCount, formatDuration } from "./elements.js";
 
 const headings = ["Customer and largest buckets", "Stored", "Versions", "Unfinished", "Quota", "Requests today", "Egress today"];
 
@@ -18,15 +18,15 @@ function createCustomerRows(customer) {
   return [createCells(name, customer), ...(customer.buckets ?? []).map((bucket) => createCells(createElement("span", "bucket", bucket.name), bucket))];
 }
 
-export function createUsage({ usage }) {
+export function createUsage({ usage, usage_age_seconds: ageSeconds }) {
   const title = createElement("h2", "", "Usage"), customers = usage.largest_customers ?? [];
-  if (usage.error) return [title, createNote(`Unavailable: ${usage.error}`)];
+  if (usage.error && customers.length === 0) return [title, createNote(`Unknown: ${usage.error}`)];
   if (customers.length === 0) return [];
   const total = formatCount(usage.customer_count, "customer");
   const scope = customers.length < usage.customer_count ? `the largest ${customers.length} of ${total}; see restripe usage` : total;
   return [
-    createElement("div", "heading", title, createNote(scope)),
-    ...(usage.gap ? [createElement("p", "advice", `Not exact: ${usage.gap}`)] : []),
+    createElement("div", "heading", title, createNote(`${scope}; ${formatDuration(ageSeconds)} old`)),
+    ...(usage.error ? [createElement("p", "advice", `These are the last complete figures: ${usage.error}`)] : []),
     createTable(headings, customers.flatMap(createCustomerRows)),
   ];
 }
