@@ -229,3 +229,49 @@ func TestDeployedNodesUseTheirMetadataDisksAndCohorts(t *testing.T) {
 	require.Len(t, listPaths("*/metadata"), expected["metadata"])
 	require.Empty(t, listPaths("flash/shards"))
 }
+
+// F1263.
+func TestNewDiskJoinsUnderTheNameOfARemovedNode(t *testing.T) {
+	const nodeName = "127.0.0.2-0"
+	reservation := newCluster(t)
+	hostsPath := filepath.Join(reservation.directory, "hosts.txt")
+	outputDirectory := filepath.Join(reservation.directory, "deployment")
+	configPath := filepath.Join(outputDirectory, "hosts", "127.0.0.2", nodeName+".yaml")
+	newAdminCommand := func(arguments ...string) *exec.Cmd {
+		environment := []string{"RESTRIPE_CONFIG=" + filepath.Join(outputDirectory, "admin.yaml")}
+		return newCommand(t, environment, executable, arguments...)
+	}
+	deployDisk := func(disk string) (notices string) {
+		require.NoError(t, os.WriteFile(hostsPath,
+			[]byte("127.0.0.1 roles=metadata disks=data\n127.0.0.2 roles=storage disks="+disk+"\n"), 0o600))
+		_, notices, err := captureOutput(newAdminCommand("deploy", "--dir", outputDirectory, hostsPath,
+			"--port", strconv.Itoa(reservation.basePort)))
+		require.NoError(t, err, notices)
+		return notices
+	}
+	waitForState := func(state string) {
+		waitUntil(t, "node "+nodeName+" is "+state, func() bool {
+			stdout, _, err := captureOutput(newAdminCommand("status", "--json"))
+			return err == nil && slices.ContainsFunc(decodeJSON[statusadmin.Status](t, stdout).Nodes,
+				func(node statusadmin.NodeStatus) bool { return node.Name == nodeName && node.State == state })
+		})
+	}
+
+	deployDisk("mistyped")
+	require.Contains(t, deployDisk("first"), "No seed has answered")
+	startServer(t, filepath.Join(outputDirectory, "hosts", "127.0.0.1", "127.0.0.1-0.yaml"))
+	requireSuccess(t, newAdminCommand("init", "--tablets", "1"))
+	formerServer := newCommand(t, nil, executable, "server", "--config", configPath)
+	require.NoError(t, formerServer.Start())
+	waitForState("up")
+	require.NoError(t, formerServer.Process.Kill())
+	require.Error(t, formerServer.Wait())
+	waitForState("down")
+	requireSuccess(t, newAdminCommand("node", "remove", "--dead", "--allow-other-cohorts", nodeName))
+
+	require.NotContains(t, deployDisk("first"), "No seed has answered")
+	requireExitCode(t, newCommand(t, nil, executable, "server", "--config", configPath), 3, "has been removed")
+	require.NotContains(t, deployDisk("second"), "No seed has answered")
+	startServer(t, configPath)
+	waitForState("up")
+}

@@ -115,7 +115,7 @@ func (issuer *Issuer) IssueUnrevokedFile(
 		if err != nil {
 			return err
 		}
-		isRevoked := rpc.IsRevokedBySeeds(ctx, dialer, credentials, seeds)
+		isRevoked, _ := rpc.IsRevokedBySeeds(ctx, dialer, credentials, seeds)
 		if err := ctx.Err(); err != nil {
 			return err
 		}
@@ -123,6 +123,21 @@ func (issuer *Issuer) IssueUnrevokedFile(
 			return issuer.writeFile(path, credentials)
 		}
 	}
+}
+
+// ReissueRevokedFile replaces the CredentialsFile of node if one of its seeds refuses that as revoked. hasAnswer is
+// false if no seed has answered, so the file may be revoked.
+func (issuer *Issuer) ReissueRevokedFile(ctx context.Context, dialer rpc.Dialer, node Server) (hasAnswer bool, err error) {
+	credentials, err := rpc.LoadCredentials(node.CredentialsFile)
+	if err != nil {
+		return false, err
+	}
+	isRevoked, hasAnswer := rpc.IsRevokedBySeeds(ctx, dialer, credentials, node.Seeds)
+	if !isRevoked {
+		return hasAnswer, ctx.Err()
+	}
+	return true, issuer.IssueUnrevokedFile(ctx, dialer, node.Seeds, node.CredentialsFile, credentials.GetHolder(),
+		node.Roles...)
 }
 
 // issueCredentials returns credentials that trust all authorities of the directory.

@@ -156,8 +156,11 @@ func (credentials *Credentials) RunUntilRevoked(ctx context.Context, action func
 }
 
 // IsRevokedBySeeds reports whether one of the metadata servers at seeds refuses credentials as revoked. It waits at
-// most seedCheckTimeout for those that do not answer.
-func IsRevokedBySeeds(ctx context.Context, dialer Dialer, credentials *Credentials, seeds []string) bool {
+// most seedCheckTimeout for those that do not answer. hasAnswer is false if no server has accepted or refused them.
+func IsRevokedBySeeds(
+	ctx context.Context, dialer Dialer, credentials *Credentials, seeds []string,
+) (isRevoked, hasAnswer bool) {
+	var isAccepted atomic.Bool
 	client := NewClientWithDialer(dialer, credentials, &Meter{})
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(ctx, seedCheckTimeout)
@@ -165,10 +168,14 @@ func IsRevokedBySeeds(ctx context.Context, dialer Dialer, credentials *Credentia
 	err := credentials.RunUntilRevoked(ctx, func(ctx context.Context) error {
 		var calls sync.WaitGroup
 		for _, seed := range seeds {
-			calls.Go(func() { _, _ = pingMethod.Call(ctx, client, topology.Peer{Address: seed}, struct{}{}) })
+			calls.Go(func() {
+				if _, err := pingMethod.Call(ctx, client, topology.Peer{Address: seed}, struct{}{}); err == nil {
+					isAccepted.Store(true)
+				}
+			})
 		}
 		calls.Wait()
 		return nil
 	})
-	return err != nil
+	return err != nil, err != nil || isAccepted.Load()
 }

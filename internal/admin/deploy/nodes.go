@@ -23,7 +23,11 @@ func (host Host) planNodes(
 	}
 	diskByIndex := previous.assignIndexes(host.listDirectories(), hostDirectory)
 	indexes := slices.Sorted(maps.Keys(diskByIndex))
-	portOffsets := previous.assignPortOffsets(indexes, host.findMetadataIndex(previous, diskByIndex), options.Port)
+	for index := range previous {
+		merger.formerNames[host.getNodeName(index)] = true
+	}
+	portOffsets := previous.assignPortOffsets(indexes, host.findMetadataIndex(previous, diskByIndex), options.Port,
+		func(index int) bool { return merger.formerNames[host.getNodeName(index)] })
 	for _, index := range indexes {
 		disk, roles := diskByIndex[index], []config.Role{config.RoleStorage}
 		switch {

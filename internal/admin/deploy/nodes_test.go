@@ -275,3 +275,50 @@ func TestNewDiskNamesTheNodesWhosePartOfTheLinkChanges(t *testing.T) {
 	deployment.loadNodes("a disks=/a,/b,/c\nb disks=/var/lib/restripe,/b")
 	require.Equal(t, []string{changedLinkNotice + " in the file of b-0."}, deployment.notices)
 }
+
+// F1262.
+func TestSeedsOutlastTheIndexThatTheirPortCameFrom(t *testing.T) {
+	for _, hasRecords := range []bool{true, false} {
+		deployment := newTestDeployment(t)
+		deployment.loadNodes("a disks=/a,/b metadata_disk=/ssd")
+		deployment.loadNodes("a disks=/a metadata_disk=/ssd")
+		if !hasRecords {
+			require.NoError(t, os.Remove(filepath.Join(deployment.directory, generatedFile.FileName)))
+		}
+		for range 3 {
+			require.Equal(t, []string{"a:7102"}, deployment.loadNodes("a disks=/a metadata_disk=/nvme")[0].Seeds)
+		}
+		deployment.options.Port = 7000
+		require.Equal(t, []string{"a:7001"}, deployment.loadNodes("a disks=/a metadata_disk=/nvme")[0].Seeds)
+	}
+}
+
+// F1263.
+func TestOnlyAReusedNameIsCheckedForRevocation(t *testing.T) {
+	deployment := newTestDeployment(t)
+	var checkedNames []string
+	var checkErr error
+	deployment.options.ReissueRevokedFile = func(node config.Server) (bool, error) {
+		checkedNames = append(checkedNames, node.Name)
+		return false, checkErr
+	}
+	listCheckedNames := func(list string) []string {
+		checkedNames = nil
+		deployment.loadNodes(list)
+		return checkedNames
+	}
+	require.Empty(t, listCheckedNames("a disks=/a"))
+	require.Empty(t, listCheckedNames("a disks=/a,/b\nb"))
+	require.Equal(t, []string{"a-1"}, listCheckedNames("a disks=/a,/c\nb"))
+	require.Equal(t, []string{uncheckedNameNotice + " in the file of a-1."}, deployment.notices)
+	require.Empty(t, listCheckedNames("a disks=/a,/c\nb"))
+	require.Empty(t, listCheckedNames("a disks=/a\nb"))
+	require.Equal(t, []string{"a-1"}, listCheckedNames("a disks=/a,/c\nb"))
+
+	require.NoError(t, os.RemoveAll(filepath.Join(deployment.directory, hostsSubdirectory, "b")))
+	checkErr = os.ErrDeadlineExceeded
+	_, err := deployment.writeFiles("a disks=/a,/c\nb")
+	require.ErrorIs(t, err, checkErr)
+	checkErr = nil
+	require.Equal(t, []string{"b-0"}, listCheckedNames("a disks=/a,/c\nb"))
+}

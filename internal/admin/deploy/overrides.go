@@ -38,6 +38,10 @@ type overrideMerger struct {
 	// previous lacks the nodes that an earlier release has written.
 	previous, generated map[string]keyValues
 	notices             noticeList
+	// formerNames has the name of every node of an earlier run, also of those that have left the list.
+	formerNames map[string]bool
+	// reusedNames are those of formerNames that this run gives to another disk.
+	reusedNames []string
 }
 
 func newOverrideMerger(directory string, notices noticeList) (*overrideMerger, error) {
@@ -46,7 +50,11 @@ func newOverrideMerger(directory string, notices noticeList) (*overrideMerger, e
 		return nil, fmt.Errorf("%w; without that file, only edits of keys that the host list does not set are kept",
 			err)
 	}
-	return &overrideMerger{directory, previous, map[string]keyValues{}, notices}, nil
+	merger := &overrideMerger{directory, previous, map[string]keyValues{}, notices, map[string]bool{}, nil}
+	for name := range previous {
+		merger.formerNames[name] = true
+	}
+	return merger, nil
 }
 
 func decodeKeyValues(encoded []byte) (keyValues, error) {
@@ -83,6 +91,9 @@ func convertToKeyValues(node config.Server) (keyValues, error) {
 func (merger *overrideMerger) mergeNode(node config.Server, isNewDisk bool) (config.Server, error) {
 	generated, err := convertToKeyValues(node)
 	merger.generated[node.Name] = generated
+	if isNewDisk && merger.formerNames[node.Name] {
+		merger.reusedNames = append(merger.reusedNames, node.Name)
+	}
 	if err != nil || isNewDisk {
 		return node, err
 	}
@@ -157,9 +168,12 @@ func applyEdits(node config.Server, edits keyValues) (edited config.Server, err 
 }
 
 // saveGenerated must follow the writes of the nodes' files. It keeps the records of hosts that have left the list,
-// as their files stay.
+// as their files stay, and an empty record for any other former name.
 func (merger *overrideMerger) saveGenerated() error {
 	records := map[string]keyValues{}
+	for name := range merger.formerNames {
+		records[name] = keyValues{}
+	}
 	maps.Copy(records, merger.previous)
 	maps.Copy(records, merger.generated)
 	return generatedFile.Save(vfs.Default, merger.directory, records)

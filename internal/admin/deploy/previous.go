@@ -60,7 +60,12 @@ func (previous previousNodes) assignIndexes(disks []string, hostDirectory string
 // assignPortOffsets returns the distance of each node's port from firstPort. That is the node's index, except that the
 // metadata role keeps its port when it moves to another disk, and the two nodes exchange theirs. The seeds of all
 // files then stay valid, whichever hosts have been restarted. metadataIndex is -1 without that role.
-func (previous previousNodes) assignPortOffsets(indexes []int, metadataIndex, firstPort int) map[int]int {
+//
+// The role's offset is the index of its first node, which may have left long ago. An offset for which wasIndexUsed is
+// false, and which exceeds indexes, results from a new firstPort, which moves the role too.
+func (previous previousNodes) assignPortOffsets(
+	indexes []int, metadataIndex, firstPort int, wasIndexUsed func(int) bool,
+) map[int]int {
 	offsets := map[int]int{}
 	for _, index := range indexes {
 		offsets[index] = index
@@ -69,10 +74,10 @@ func (previous previousNodes) assignPortOffsets(indexes []int, metadataIndex, fi
 		return offsets
 	}
 	formerAddress := previous.getPrimaryNode().Address
-	for offset := range 1 + max(slices.Max(indexes), slices.Max(slices.Collect(maps.Keys(previous)))) {
-		if strings.HasSuffix(formerAddress, ":"+strconv.Itoa(firstPort+offset)) {
-			offsets[offset], offsets[metadataIndex] = metadataIndex, offset
-		}
+	formerPort, err := strconv.Atoi(formerAddress[strings.LastIndex(formerAddress, ":")+1:])
+	if offset := formerPort - firstPort; err == nil && offset >= 0 &&
+		(offset <= slices.Max(indexes) || wasIndexUsed(offset)) {
+		offsets[offset], offsets[metadataIndex] = metadataIndex, offset
 	}
 	return offsets
 }
