@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"restripe/internal/base/release"
 )
 
 // F808.
@@ -22,4 +24,16 @@ func TestRollbacksOfAPeriod(t *testing.T) {
 	require.Equal(t, current.Rollbacks[:1], current.ListRollbacks(getTime(0), getTime(2)))
 	require.Empty(t, current.ListRollbacks(getTime(4), getTime(5)))
 	require.Empty(t, current.ListRollbacks(getTime(8), getTime(9)))
+}
+
+// F1383.
+func TestRestoreKeepsTheRollbackFromBeforeLevel5(t *testing.T) {
+	backupTime := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+	for level, expected := range map[release.Level][]Rollback{
+		release.Level5 - 1: nil, release.Level5: {{BackupTime: backupTime}},
+	} {
+		current := Config{FormatVersion: level, Restore: Restore{Epoch: 1, BackupTime: backupTime}}
+		current.SetRestore(Restore{Epoch: 2, BackupTime: backupTime.Add(time.Hour)})
+		require.Equal(t, expected, current.Rollbacks)
+	}
 }
