@@ -57,8 +57,8 @@ func (client *Conn) WaitUntil(ctx context.Context, check func() (pending string,
 	}
 }
 
-// BlockedTimeout is how long a wave or a rebalance stays blocked before a wait gives up. It covers the time in which
-// the map learns of freed space or a restarted node.
+// BlockedTimeout is how long a wave, a rebalance or a drain stays blocked before a wait gives up. It covers the time
+// in which the map learns of freed space or a restarted node.
 const BlockedTimeout = 3 * time.Second
 
 // BlockageTimer measures a blockage between the times of its observations, so a stale one does not prolong it.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/dustin/go-humanize/english"
 
@@ -184,6 +185,7 @@ func listReplicaRefusals(clusterMap *cluster.Map) []string {
 func (client *Client) WaitForDrain(
 	ctx context.Context, selector cluster.NodeSelector, onProgress func(pending string),
 ) error {
+	var blockage adminconn.BlockageTimer
 	return client.WaitUntil(ctx, func() (string, error) {
 		selected, err := client.selectNodes(ctx, selector)
 		if err != nil {
@@ -193,7 +195,7 @@ func (client *Client) WaitForDrain(
 		if err != nil {
 			return "", err
 		}
-		pending, err := describeDrain(selected, usage)
+		pending, err := describeDrain(selected, usage, &blockage, time.Now())
 		if pending == "" && err == nil {
 			pending, err = client.describeUnpublishedReplica(ctx, selected)
 		}
@@ -221,7 +223,11 @@ func (client *Client) describeUnpublishedReplica(ctx context.Context, selected s
 	return pending, err
 }
 
-func describeDrain(selected selection, usage reporting.UsageReport) (pending string, err error) {
+// describeDrain fails once the drain has been blocked for adminconn.BlockedTimeout. A target that has just become full
+// blocks a move only until the map has its free space.
+func describeDrain(
+	selected selection, usage reporting.UsageReport, blockage *adminconn.BlockageTimer, observedAt time.Time,
+) (pending string, err error) {
 	var total NodeEntry
 	for _, node := range newNodeReport(selected, usage).Nodes {
 		if !node.IsDraining {
@@ -234,7 +240,7 @@ func describeDrain(selected selection, usage reporting.UsageReport) (pending str
 	if total.IsEmpty() {
 		return "", nil
 	}
-	if total.ShardCount > 0 && usage.Drain.IsBlocked() {
+	if blockage.AddObservation(total.ShardCount > 0 && usage.Drain.IsBlocked(), observedAt) > adminconn.BlockedTimeout {
 		return "", errors.New("the drain is blocked: " + describeRefusals(usage.Drain, "cannot move"))
 	}
 	pending = fmt.Sprintf("%s (%s) and %s remain",

@@ -3,14 +3,18 @@ package nodeadmin
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/admin/adminconn"
 	"restripe/internal/admin/describe"
+	"restripe/internal/base/errkind"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/reconfig"
 	"restripe/internal/config"
+	"restripe/internal/control/planner"
 	"restripe/internal/control/reporting"
 	"restripe/internal/metadata"
 	"restripe/internal/tablet"
@@ -103,4 +107,25 @@ func TestCohortObstacles(t *testing.T) {
 			describe.JoinReasons(listCohortRefusals(selectFirstNode(test.oldRacks, test.newRacks), usage,
 				test.allowsOtherCohorts)), name)
 	}
+}
+
+// F1269. A move is blocked from a target's refusal until the map has the free space of that target.
+func TestWaitForDrainOutlastsABriefBlockage(t *testing.T) {
+	clusterMap := newDrainingMap("abcdefg")
+	selected := selection{Map: clusterMap, nodes: []cluster.Node{clusterMap.Nodes[1]}}
+	var blockage adminconn.BlockageTimer
+	startedAt := time.Now()
+	observeDrain := func(elapsed time.Duration, isBlocked bool) error {
+		var backlog reporting.Backlog
+		backlog.AddVolume(0, planner.Step{IsBlocked: isBlocked, Err: errkind.NoSpace.Errorf("the target is full")})
+		_, err := describeDrain(selected, reporting.UsageReport{
+			Nodes: map[topology.NodeID]reporting.NodeUsage{1: {ShardCount: 1, StoredBytes: 1}},
+			Drain: backlog,
+		}, &blockage, startedAt.Add(elapsed))
+		return err
+	}
+	require.NoError(t, observeDrain(0, true))
+	require.NoError(t, observeDrain(time.Second, false))
+	require.NoError(t, observeDrain(time.Minute, true))
+	require.ErrorContains(t, observeDrain(2*time.Minute, true), "the drain is blocked")
 }
