@@ -17,3 +17,13 @@ Three fixes were built and run against the tests of `internal/rpc`. None was kep
 | Control traffic may take the whole cap | The second is gone | The metadata calls of clients stop a wave or a repair: 0.3 MB in 10 s instead of over 7.5 MB |
 
 The second has no complete fix: control traffic cannot wait, and alone can exceed a low cap. The conversion's own bytes stay within the cap in every second in both cases.
+
+## Why the remaining limits cannot be removed
+
+This argument awaits an independent check. It uses that a byte which has been sent cannot be recalled, and that a node cannot tell a stalled peer from a dead one.
+
+1. **Control traffic above the cap.** Heartbeats, probes and the clients' metadata calls do not depend on the wave, and the cap can be set below them. Then even a stopped wave exceeds it. Delaying them instead causes elections and refusals without any fault, against guarantee 13.
+2. **Its growth.** Let a wave send w > 0 bytes in the first half of a second. Clients can cause control traffic of over cap - w in the second half. Every headroom short of the whole cap is therefore exceeded by some growth, unless control traffic waits.
+3. **A stalled burst.** A receiver grants b bytes, and a partition holds them in the sender's socket. If it never grants that share again, a few lost peers stop the wave for good, against guarantee 15. If it does so after any time, the partition can end just then, and both bursts arrive in one second. Closing the connection does not help, because the sender transmits before it learns of that.
+
+The argument shows that some limit of each kind is needed. It does not show that the thresholds (two thirds, 8%, 256 KiB/s) are the best: while steady control traffic is under the cap, a slower wave could keep it. That was [tried](../cap-accounting.md#control-traffic), and let clients stop a repair and `convert pause` time out.

@@ -38,3 +38,14 @@ Writes are below 1 because the repair builds the lost target. The reads include 
 What remains is the batches of the lost builder, which are its share of the bytes in flight, and the transfers that the repair interrupts.
 A node that holds 14% of the work, or one of three volumes, still costs more than 5%. No design avoids that, so the guarantees state that limit.
 In 32 runs, the scenario with 3 of 21 nodes had 0.96 to 1.14 on the network, 1.03 to 1.36 in reads and 0.86 to 0.92 in writes. A new test loses 1 rack in 33.
+
+## Why no fix is possible
+
+This argument awaits an independent check. Take a split of one volume, whose minimum is to write P bytes of new parity, each once, to its 3 parity nodes.
+
+1. An implementation that writes over 1.05 P without a fault already breaks the bound. So take one that has written at most that when it is about to finish.
+2. The old parity is gone or insufficient for the target profile, and at most 0.05 P of the new one has a second copy. Now those 3 nodes lose their disks, which is within the tolerance.
+3. The target profile needs its P bytes on other nodes, so the total is at least 1.95 P. The excess grows with the volume, so the allowance of 256 KiB does not cover it.
+
+Calling the second write a repair changes the report and not the traffic. In general the excess is at least the lost nodes' share of the finished work, so a ratio of 1.05 can hold only for a loss of under 5% of it. Guarantee 16 says 3%.
+The argument does not show that the stated 1.3 and 1.55 are the least possible. The table of batch sizes above shows that they are not, at the cost of more packets.
