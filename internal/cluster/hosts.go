@@ -186,10 +186,7 @@ func unifyHostNames(nodes map[topology.NodeID]Node, level release.Level, machine
 			unified.joinNames(newHost, node.GetHost())
 		}
 	}
-	for name := range unified {
-		unified[name] = unified.findLeastName(name)
-	}
-	return unified
+	return unified.resolveNames()
 }
 
 // hostUnion maps each name of a host or rack that has several to a lesser one, and the least to itself.
@@ -201,6 +198,14 @@ func (union hostUnion) findLeastName(name string) string {
 		return union[name]
 	}
 	return name
+}
+
+// resolveNames maps each name to the least of its set, and returns union.
+func (union hostUnion) resolveNames() map[string]string {
+	for name := range union {
+		union[name] = union.findLeastName(name)
+	}
+	return union
 }
 
 func (union hostUnion) joinNames(first, second string) {

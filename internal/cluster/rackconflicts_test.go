@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"cmp"
+	"fmt"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -11,6 +12,8 @@ import (
 	"restripe/internal/base/release"
 	"restripe/internal/base/topology"
 	"restripe/internal/config"
+	"restripe/internal/metadata"
+	"restripe/internal/placement"
 )
 
 // Each word of a layout is a node: its host, its recorded rack, the rack in its file, and "!" if it is stopped.
@@ -91,4 +94,43 @@ func TestRacksAreSafeAndIndependentOfTheOrderOfChanges(t *testing.T) {
 	}
 	require.Positive(t, joinedCount)
 	require.Positive(t, conflictCount)
+}
+
+// F1220. The files of 6 racks get one name, a rack at a time.
+func TestJoinThatPreventsWritesIsIgnored(t *testing.T) {
+	settings := Config{
+		FormatVersion: release.Level5, FailureDomain: placement.RackDomain, Settings: metadata.NewDefaultSettings(),
+	}
+	var nodes []Node
+	for index := range 18 {
+		nodes = append(nodes, Node{State: NodeUp, NodeInfo: NodeInfo{
+			ID: topology.NodeID(index + 1), Host: fmt.Sprint("host", index), Rack: fmt.Sprint("r", index/3),
+			Roles: []config.Role{config.RoleStorage},
+		}})
+	}
+	countRacks := func(current *Map) int {
+		return len(DeriveFromMembership(current, t, func() map[string]bool {
+			racks := map[string]bool{}
+			for _, node := range current.Nodes {
+				require.False(t, current.GetRackConflicts().HasNode(node))
+				racks[node.GetRack()] = true
+			}
+			return racks
+		}))
+	}
+	current := new(Map).ApplyDelta(Delta{Config: &settings, Nodes: nodes})
+	for rackIndex, expectedCount := range []int{6, 5, 4, 3, 2, 6} {
+		renamed := nodes[3*rackIndex : 3*rackIndex+3]
+		for index := range renamed {
+			renamed[index].UnconfirmedLabels = &NodeLabels{Rack: "hall1"}
+		}
+		current = current.ApplyDelta(Delta{Nodes: renamed})
+		require.Equal(t, expectedCount, countRacks(current), "after rack %d", rackIndex)
+		require.Equal(t, rackIndex == 5, current.HasTooFewConfiguredRacks())
+	}
+
+	// Without that failure domain, the join refuses no write. The previous map must not change.
+	settings.FailureDomain = placement.HostDomain
+	require.Equal(t, 1, countRacks(current.ApplyDelta(Delta{Config: &settings})))
+	require.Equal(t, 6, countRacks(current.WithDerivedValues()))
 }

@@ -29,7 +29,7 @@ The inheritance at the registration (`newFirstRecord`, `FindRecordedRack`) is de
 - **Cost.** If most files of a rack wrongly name another rack, the two count as one until the correction: shards and voters move at once, and writes can be narrower. Before, that rack was down, and rebuilt after the repair delay.
   `CanPlaceProfile` keeps counting recorded racks, so nothing is converted. A change of a node's rack or roles visits all nodes three times in each copy of the map. `upgrade finalize` is refused while it would join racks.
 - **Limits.** While at most half of a rack has restarted with its new name, and at least as many new nodes have that name, those nodes look like a move, and have a conflict until more follow or until their confirmation.
-  Metadata servers in such a minority, or that really move without a confirmation, only get the warning of `status` ([F1290](f1290-unconfirmed-move-of-metadata-servers.md)).
+  Metadata servers in such a minority, or that really move without a confirmation, [join both racks for voters](f1290-unconfirmed-move-of-metadata-servers.md).
 
 ## Hosts
 

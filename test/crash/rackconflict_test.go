@@ -153,3 +153,16 @@ func TestRackWithTheNameOfAnotherConvertsNoData(t *testing.T) {
 	c.waitUntilHealthy()
 	require.NoError(t, c.s3.VerifyObjects(c.ctx, append(objects, later...)))
 }
+
+// F1220.
+func TestOneNameForAllRacksRefusesNoWrite(t *testing.T) {
+	c := startCluster(t, newClusterOptions(erasure.Nested, wideProfile))
+	c.stopNodes(c.storageNodes...)
+	for _, node := range c.storageNodes {
+		node.settings.Rack = "hall1"
+	}
+	c.startNodes(c.storageNodes...)
+	c.syncServerMaps()
+	require.NoError(t, c.s3.VerifyObjects(c.ctx, c.putObjects("later/", []int64{rowSize})))
+	require.Contains(t, fmt.Sprint(c.getStatus().Problems), "only the recorded racks count")
+}

@@ -61,6 +61,10 @@ func (status *Status) addDiskRefusals(disks map[topology.NodeID]liveness.DiskRep
 }
 
 func (status *Status) addLabelWarnings(clusterMap *cluster.Map) {
+	if clusterMap.HasTooFewConfiguredRacks() {
+		status.addProblem("the unconfirmed racks join too many recorded ones, so only the recorded racks count: " +
+			"if the nodes' files are right, the cluster may not survive the loss of a rack")
+	}
 	for _, node := range clusterMap.ListNodes(func(node cluster.Node) bool {
 		return node.State != cluster.NodeReplaced && node.UnconfirmedLabels != nil
 	}) {

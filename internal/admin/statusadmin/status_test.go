@@ -113,8 +113,10 @@ func TestLastKnownUnreadableDataIsNoCurrentOutage(t *testing.T) {
 	require.False(t, status.IsFaultToleranceKnown)
 }
 
-// listVoterWarnings returns the warnings about a tablet that has a voter for each letter of racks.
-func listVoterWarnings(racks string) []string {
+func listVoterWarnings(racks string) []string { return buildVoterStatus(racks).Warnings }
+
+// buildVoterStatus returns the status of a tablet that has a voter for each letter of racks.
+func buildVoterStatus(racks string) *Status {
 	delta := cluster.Delta{Config: &cluster.Config{Settings: metadata.NewDefaultSettings()}}
 	for index, rack := range racks {
 		info := cluster.NodeInfo{
@@ -127,8 +129,15 @@ func listVoterWarnings(racks string) []string {
 		membership.Members = append(membership.Members,
 			tablet.Member{Peer: node.GetPeer(), IsVoter: true, IsCurrent: true})
 	}
-	return newStatus(clusterMap,
-		clusterstate.Report{Memberships: []replicaset.Membership{membership}}).Warnings
+	return newStatus(clusterMap, clusterstate.Report{Memberships: []replicaset.Membership{membership}})
+}
+
+// F1290.
+func TestTabletIsDegradedUntilItsVotersSurviveARack(t *testing.T) {
+	for racks, isExpected := range map[string]bool{"aaabbbcccddd": false, "aaaaaabbbccc": true, "aaaabbbb": false} {
+		problems := strings.Join(buildVoterStatus(racks).Problems, "; ")
+		require.Equal(t, isExpected, strings.Contains(problems, "tablet 1 awaits a change of its voters"), racks)
+	}
 }
 
 func TestStatusWarnsOfTabletThatOneRackCanStop(t *testing.T) {

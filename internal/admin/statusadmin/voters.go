@@ -138,6 +138,10 @@ func (status *Status) addVoterRackWarning(clusterMap *cluster.Map, memberships [
 		}
 		if !clusterMap.SurvivesRackLoss(voters) {
 			status.NotRackTolerantTabletCount++
+			if clusterMap.SurvivesRackLoss(voterplan.PlanMembers(clusterMap, voters)) {
+				status.addProblem("tablet %d awaits a change of its voters, and would not survive the loss of a rack "+
+					"until then", membership.Tablet)
+			}
 		} else if !hasRackAwareRecovery(clusterMap) &&
 			clusterMap.CountLargestRack(voters) > replica.GetToleratedStaleCount(len(voters)) {
 			exposedCount++

@@ -90,9 +90,7 @@ func canMove(current *cluster.Map, entry cluster.Tablet, source, target cluster.
 	if !entry.HasMember(source.ID) || entry.HasMember(target.ID) || target.MetadataSpace.IsLow() {
 		return false
 	}
-	rackCounts := map[string]int{}
-	for _, member := range entry.Members {
-		rackCounts[current.Nodes[member.ID].GetRack()]++
-	}
-	return source.GetRack() == target.GetRack() || rackCounts[target.GetRack()] < rackCounts[source.GetRack()]
+	rackCounts, racks := current.CountVotersByRack(entry.Members), current.GetVoterRacks()
+	sourceRack, targetRack := racks.GetRack(source), racks.GetRack(target)
+	return sourceRack == targetRack || rackCounts[targetRack] < rackCounts[sourceRack]
 }

@@ -16,13 +16,13 @@ type voterPlacer struct {
 }
 
 func newVoterPlacer(current *cluster.Map, isCandidate func(cluster.Node) bool) voterPlacer {
-	servers := current.ListMetadataNodes()
+	servers, racks := current.ListMetadataNodes(), current.GetVoterRacks()
 	placer := voterPlacer{
 		clusterMap: current, targetCount: getTargetVoterCount(current, servers), replicaCounts: current.CountReplicas(),
 	}
 	for _, node := range servers {
 		if isCandidate(node) {
-			placer.candidates = append(placer.candidates, node.GetPlacementNode())
+			placer.candidates = append(placer.candidates, racks.GetPlacementNode(node))
 		}
 		// A server that lacks space ranks after every other with an equally suitable rack.
 		if node.MetadataSpace.IsLow() {

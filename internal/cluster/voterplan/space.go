@@ -21,14 +21,14 @@ func newCapacityFilter(current *cluster.Map, voterCount int) func(cluster.Node) 
 	servers := slices.DeleteFunc(current.ListMetadataNodes(), func(node cluster.Node) bool {
 		return node.State.NeedsRebuild() || node.Intent.IsDraining
 	})
-	serverCounts := map[string]int{}
+	serverCounts, racks := map[string]int{}, current.GetVoterRacks()
 	for _, node := range servers {
-		serverCounts[node.GetRack()]++
+		serverCounts[racks.GetRack(node)]++
 	}
 	totalBytes := estimateTabletBytes(current)
 	return func(node cluster.Node) bool {
 		// Voters are spread over the racks first, so a server in a small rack gets more replicas.
-		share := min(1, float64(voterCount)/float64(min(len(servers), len(serverCounts)*serverCounts[node.GetRack()])))
+		share := min(1, float64(voterCount)/float64(min(len(servers), len(serverCounts)*serverCounts[racks.GetRack(node)])))
 		return float64(node.MetadataCapacityBytes) >= tablet.AmpleSpaceFactor*share*totalBytes
 	}
 }

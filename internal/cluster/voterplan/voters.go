@@ -25,9 +25,10 @@ func isRetiredServer(node cluster.Node) bool {
 // that survives the loss of a rack. Servers that are down or lost count, so only an operator changes the result.
 func getTargetVoterCount(current *cluster.Map, servers []cluster.Node) int {
 	var permanent []placement.Node
+	racks := current.GetVoterRacks()
 	for _, node := range servers {
 		if !isRetiredServer(node) && node.State != cluster.NodeReplaced {
-			permanent = append(permanent, node.GetPlacementNode())
+			permanent = append(permanent, racks.GetPlacementNode(node))
 		}
 	}
 	maxCount := min(len(permanent), current.GetFullVoterCount())
@@ -61,13 +62,13 @@ func placeMembers(
 ) []topology.Peer {
 	var kept []placement.Node
 	var lost, draining, retired []topology.Peer
-	members := slices.Concat(voters, learners)
+	members, racks := slices.Concat(voters, learners), current.GetVoterRacks()
 	for index, member := range members {
 		switch node, exists := current.Nodes[member.ID]; {
 		case !exists:
 			return members
 		case !node.State.NeedsRebuild() && !isRetiredServer(node):
-			kept = append(kept, node.GetPlacementNode())
+			kept = append(kept, racks.GetPlacementNode(node))
 		case index >= len(voters):
 			// A learner needs no replacement.
 		case !isRetiredServer(node):

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/base/errkind"
+	"restripe/internal/base/release"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
@@ -328,5 +329,33 @@ func TestNodesThatAreLostForARackConflictStayRootWitnesses(t *testing.T) {
 			node.State, node.DownReason = cluster.NodeLost, reason
 		})
 		require.ElementsMatch(t, expected, ListRootWitnesses(lost), reason)
+	}
+}
+
+// F1290. configured has the rack in each server's file.
+func TestVotersSurviveARackUnderBothNames(t *testing.T) {
+	const recorded = "aaabbbcccddd"
+	for configured, expectedCount := range map[string]int{
+		recorded: 12, "bbbbbbcccddd": 11, "aabbbbcccddd": 11, "aazbbbcccddd": 12, "zzzzzzzzzzzz": 12,
+	} {
+		recordedMap, peers := newRackMap(recorded)
+		configuredMap, _ := newRackMap(configured)
+		delta := cluster.Delta{Config: new(recordedMap.Config)}
+		delta.Config.FormatVersion = release.Level5
+		for index, peer := range peers {
+			node := recordedMap.Nodes[peer.ID]
+			node.SetInfo(configuredMap.Nodes[peer.ID].NodeInfo)
+			// The storage nodes stay, so that no move is a renaming.
+			delta.Nodes = append(delta.Nodes, node, cluster.Node{State: cluster.NodeUp, NodeInfo: cluster.NodeInfo{
+				ID: peer.ID + 100, Rack: recorded[index : index+1], Roles: []config.Role{config.RoleStorage},
+			}})
+		}
+		current := recordedMap.ApplyDelta(delta)
+		placed := PlaceMembers(current, peers)
+		require.Len(t, placed, expectedCount, configured)
+		require.True(t, recordedMap.SurvivesRackLoss(placed), configured)
+		require.Equal(t, configured[0] == 'z', current.HasTooFewConfiguredRacks(), configured)
+		require.Equal(t, configured[0] != 'z', configuredMap.SurvivesRackLoss(placed), configured)
+		require.ElementsMatch(t, placed, PlaceMembers(current, placed), configured)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"restripe/internal/base/release"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/metadata"
@@ -20,10 +21,11 @@ func ListRootWitnesses(current *cluster.Map) []topology.Peer {
 	type key struct {
 		rootMembers   string
 		minVoterCount int
+		level         release.Level
 	}
 	rootMembers := fmt.Sprint(current.Tablets[metadata.RootTablet].Members)
 	return cluster.DeriveFromMembership(current, key{
-		rootMembers, current.GetMinVoterCount(),
+		rootMembers, current.GetMinVoterCount(), current.FormatVersion,
 	}, func() (witnesses []topology.Peer) {
 		return selectRootWitnesses(current)
 	})
@@ -31,11 +33,12 @@ func ListRootWitnesses(current *cluster.Map) []topology.Peer {
 
 func selectRootWitnesses(current *cluster.Map) (witnesses []topology.Peer) {
 	root := current.Tablets[metadata.RootTablet]
-	ids := current.SelectNodeIDs(cluster.Node.IsExpectedToAnswer)
+	ids, racks := current.SelectNodeIDs(cluster.Node.IsExpectedToAnswer), current.GetVoterRacks()
 	rackCounts, indexesInRack := map[string]int{}, map[topology.NodeID]int{}
 	for _, isMember := range []bool{false, true} {
 		for _, id := range ids {
-			if rack := current.Nodes[id].GetRack(); rackCounts[rack] < maxRootWitnessCount && root.HasMember(id) == isMember {
+			rack := racks.GetRack(current.Nodes[id])
+			if rackCounts[rack] < maxRootWitnessCount && root.HasMember(id) == isMember {
 				witnesses, indexesInRack[id] = append(witnesses, current.Nodes[id].GetPeer()), rackCounts[rack]
 				rackCounts[rack]++
 			}
