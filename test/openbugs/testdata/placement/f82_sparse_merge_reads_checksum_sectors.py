@@ -7,7 +7,7 @@ Control: the deleted objects are consecutive.
 from concurrent.futures import ThreadPoolExecutor
 from harness import *
 
-OBJECT_COUNT, KEPT_INTERVAL = 72000, 50
+OBJECT_COUNT, KEPT_INTERVAL = 84000, 50
 enter_sandbox("3g")
 cluster = Cluster(3, 18, 1, extra_config={"s": {"capacity": "1TiB", "reserved_space": "100MiB"}})
 cluster.start("--parity-basis", "separate", "--tablets", "1")
