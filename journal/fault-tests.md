@@ -315,3 +315,5 @@ The whole suite ran about 25 times on machines of 8 cores, on changing commits. 
 | `ReadSurvivesAnyThreeNodes` | A fourth node counted as unreachable, once, in a run that took 37 s. Not traced | None |
 
 The 30-minute fault runs with seed 42, which now include moves, passed in both bases on `acda9ae` and on `8fde08e`. Their slowest puts took over 4 s.
+
+The 30-minute run passed in both bases on `bd7ab26c`, on 8 cores that other work partly shared, with about 50 rounds each.

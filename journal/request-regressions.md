@@ -127,3 +127,20 @@ These rules are the same in both versions. What delayed the leader was not trace
 
 Packing and collection add no calls worth counting: every other method has fewer than 25 calls in a row. A periodic task at a node's age of 5 s was a wrong guess, since the expensive rows fall at any age.
 Packets thus do depend on the machine's load, and a comparison of small gets needs a row of several seconds.
+
+## The cost of the fixes up to c9276ab9
+
+275d141b and c9276ab9 alternated on 32 otherwise idle virtual cores, with a warm cache. `bench/request-cost.py --sizes-kib 4 --operations put,get,delete,latency` ran four times each, and `bench/split-limit.py --nodes 30 --volume-mib 256` three times.
+
+| | 275d141b | c9276ab9 |
+|---|---|---|
+| CPU ms per put | 4.36, 4.17, 4.02, 3.90 | 4.35, 3.95, 4.20, 4.01 |
+| Per get | 1.21, 1.23, 1.22, 1.13 | 1.15, 1.19, 1.25, 1.13 |
+| Per delete | 1.52, 1.54, 1.48, 1.25 | 1.58, 1.39, 1.50, 1.31 |
+| Collected objects per second | 3,751, 3,265, 3,588, 3,137 | 6,632, 6,152, 5,573, 6,417 |
+| Open-loop get p99, ms | 10.7, 9.4, 10.0, 8.6 | 8.2, 9.7, 42.1, 8.2 |
+| Open-loop put p99, ms | 42.0, 23.6, 34.9, 25.6 | 26.4, 25.5, 78.3, 26.2 |
+| Capped split, s | 14.2, 14.1, 14.9 | 12.6, 12.7, 12.7 |
+
+The requests show no cost beyond the noise. The new version's third run, with the high p99, was not traced; its virtual cores waited 9 s for the host.
+The runs of the split included the open loop too. The host delayed three of those six by over 100 CPU seconds, and their get p99 was 106 ms on 275d141b, and 24 and 80 ms on c9276ab9. The other three had 7.7 and 8.9 ms, against 9.3.

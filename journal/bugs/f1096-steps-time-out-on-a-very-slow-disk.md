@@ -9,3 +9,5 @@
 - **Test.** `TestShortRequestsAndTransfersShareAVerySlowDisk` simulates 5 operations a second, 280 transfers and 40 callers. Without the fix, 360 calls time out in 10 minutes; with it, none.
 - **Not shown.** The run on several machines was not repeated. `Reserve` does not use that queue; a creation that has timed out still finishes, so its retry has less to do.
   By calculation, steps still time out beyond about 130 waiting operations on such a disk.
+
+An independent model-run test used FUSE disks with 5 operations a second. Three of them gave 4 timeouts of steps, against 73 on 275d141b, and twenty gave none.

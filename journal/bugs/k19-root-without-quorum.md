@@ -18,3 +18,5 @@ A model that wrote neither part wrote this argument, and no independent check ha
 2. **The new leader.** In one history it leads the real group. In another, its members are copies or former members, and the real group takes writes elsewhere. Its members have the same disks in both, and only the root has the later lineage. Taking data in the first history loses it in the second.
 
 With exactly half of the root's voters up, those could attest that no quorum exists without them, and so extend the gateways' minute. That would be a second protocol, for one more fault beyond the tolerance, and was not built.
+
+An independent model-run review found that the argument holds for gateways. For new leaders it overlooks a fix, which is not built: members that have not restarted could inherit their predecessor's confirmation.

@@ -10,3 +10,5 @@
 - **Test.** `TestPauseUnderALowCapEndsWithinItsDefaultTimeout` lowers the cap tenfold, and is an expected failure.
 - **Limit.** Bytes in flight take their size divided by the new cap, which has no bound. A return within 30 s must exceed the cap, repeat those bytes, or precede the end of the batches, and the manual excludes each.
 - **Rejected.** 7fe5ce09 let the command succeed after three quarters of its timeout, with a note that batches remained. That only weakened what its success means, so it was reverted.
+
+An independent model-run review found that the argument holds only while a pause waits for the running batches. It could instead suspend them at the pacer and keep their buffers, which is not built.

@@ -10,3 +10,5 @@ Only a node outside the copies can tell them otherwise, which is why [no replica
 
 The window between the growth and its record cannot be closed by recording first. A record of a growth that has not committed would keep the real members from recovering without the new ones, so one crash during the change would need the new servers.
 Within the window the tablet is no weaker than before the growth. Its higher tolerance only begins a second later.
+
+An independent model-run review has read the argument, and found that it holds.

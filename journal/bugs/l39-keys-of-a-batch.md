@@ -17,3 +17,5 @@ Copying the records before the exclusion would shorten the time in which the fau
 | Too little CPU for a batch's commits | None. It was seen with 33 processes on one core, when other requests waited 120 s |
 
 In the last case the gateway can refuse or wait. Waiting has no bound, and holds the slots that the gateway's other requests need, as in K17. The refusal is retryable and has no effect, so it stays. That is a choice, and no proof.
+
+An independent model-run review has read the argument, and found that it holds.

@@ -14,3 +14,5 @@
 
 - **Still open.** A copy that loses every attempt gets 503. So does one that has sent its headers after 20 s, if the next attempt would contradict its `x-amz-copy-source-version-id` or its encryption. Blocking the writers instead would let one client hold a key for the length of a copy. `TestLongCopyOutlastsChangesOfItsSource` is expected to fail.
 - **Tests.** `TestCopyToSameKey/ConcurrentWrite`, `TestLongCopyReportsWhatItsLastAttemptHasStored`. Five assertions of `TestCopyToSameKey` required or allowed 503, and now require the answer of a copy that follows the other request.
+
+An independent model-run review has **refuted** the argument for a PUT that races with a change of the default encryption. A body of one row is still buffered, and can be encrypted again. A larger one could confirm the default when its first row is registered. Neither is built. A long copy gets the same 503.

@@ -14,3 +14,5 @@ So every rule that writes is wrong in one of the histories, and the refusal stay
 
 **One of several machines starts alone.** It has one clock, just after a boot, and nothing to compare it with. The same two histories apply, with the right time in place of B's. It also lacks all other machines, which exceeds the tolerance unless those are at most 3 nodes or one rack.
 [Two machines](../two-machines.md) has the design and its tests.
+
+An independent model-run review found that the argument holds after a boot. It overlooks two fixes, which are not built: two running machines can identify a step of one clock by comparing their monotonic clocks, and a permanent deletion of an unlocked version could use the later time.
