@@ -261,8 +261,5 @@ func TestReleaseOutlastsAnOutageOfTheRoot(t *testing.T) {
 	}
 	c.startNodes(c.metadataNodes...)
 	require.NoError(t, <-releaseResult)
-	// The router of c.client still has the outage, and fails a call whose first probes are slow.
-	clusterMap, err := c.admin.Cluster.SyncMap(c.ctx)
-	require.NoError(t, err)
-	require.False(t, clusterMap.Restore.HasQuarantine)
+	require.False(t, c.syncMap().Restore.HasQuarantine)
 }

@@ -42,6 +42,13 @@ func (o *outage) resumeProbing() {
 	o.cause, o.refusalDuration = nil, 0
 }
 
+// resumeProbing also drops the results of earlier probes, because the members may have returned since. It requires
+// r.mutex.
+func (r *route) resumeProbing() {
+	r.outage.resumeProbing()
+	r.dropEndedProbes()
+}
+
 // assessOutage accounts for one probe round. It requires r.mutex.
 func (r *route) assessOutage() {
 	o := &r.outage
@@ -67,6 +74,10 @@ func (r *route) assessOutage() {
 	case o.refusalDuration >= refusalTimeout && !r.mayFindLeader():
 		o.cause = fmt.Errorf("%d of its %d members refuse connections, which leaves no quorum (no answer from %s)",
 			len(refusing), memberCount, r.joinAbsentAddresses(answering))
+	case r.awaitsFirstProbe():
+		// Only the durations that resumeProbing has kept can have exceeded their timeouts.
+		o.cause = nil
+		return
 	case o.noQuorumDuration > noQuorumTimeout && memberCount == 0:
 		o.cause = errors.New("none of its members answers")
 	case o.noQuorumDuration > noQuorumTimeout:
@@ -89,6 +100,14 @@ func (r *route) assessOutage() {
 		return
 	}
 	o.confirmedAt = time.Now()
+}
+
+// awaitsFirstProbe reports whether a member has neither a probe result nor been silent for abandonPathDelay.
+func (r *route) awaitsFirstProbe() bool {
+	return slices.ContainsFunc(r.membership.Peers, func(member topology.Peer) bool {
+		state := r.probes[path{node: member}]
+		return state == nil || state.result == resultNone && state.unansweredDuration < abandonPathDelay
+	})
 }
 
 // classifyMembers counts a member as refusing only if it has done so in the last round.

@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -70,6 +71,25 @@ func TestReportedOutageHoldsOnlyUntilAQuorumAnswers(t *testing.T) {
 	require.Equal(t, probeInterval, measureOutageDelay(r))
 	*r.probes[path{node: topology.Peer{ID: 1}}] = answeringMember
 	require.Greater(t, measureOutageDelay(r), noElectionTimeout)
+}
+
+func TestEarlierOutageFailsNoCallBeforeItsFirstProbesHaveTimedOut(t *testing.T) {
+	for name, member := range map[string]probeState{"no quorum": {result: resultFailed}, "no leader": answeringMember} {
+		r := newProbedRoute(slices.Repeat([]probeState{member}, 7)...)
+		measureOutageDelay(r)
+		r.resumeProbing()
+		r.assessOutage()
+		require.NoError(t, r.outage.cause, "%s, before the first probe", name)
+		for _, peer := range r.membership.Peers {
+			r.probes[path{node: peer}] = &probeState{isInFlight: true, unansweredDuration: abandonPathDelay - probeInterval}
+		}
+		r.assessOutage()
+		require.NoError(t, r.outage.cause, "%s, during the first probes", name)
+		for _, state := range r.probes {
+			state.unansweredDuration = abandonPathDelay
+		}
+		require.Equal(t, probeInterval, measureOutageDelay(r), name)
+	}
 }
 
 func TestOutageNamesTheVotersThatARecoveryAwaits(t *testing.T) {

@@ -116,7 +116,7 @@ func (r *route) startProbeRound(candidates []topology.Peer, areTimeoutsHeld bool
 	r.deferredCandidates = nil
 	if r.waiterCount == 0 {
 		r.isMonitoring = false
-		maps.DeleteFunc(r.probes, func(_ path, state *probeState) bool { return !state.isInFlight })
+		r.dropEndedProbes()
 		return false
 	}
 	if r.watchSlowLeader() {
@@ -151,6 +151,10 @@ func (r *route) startProbeRound(candidates []topology.Peer, areTimeoutsHeld bool
 }
 
 // The methods below require r.mutex.
+
+func (r *route) dropEndedProbes() {
+	maps.DeleteFunc(r.probes, func(_ path, state *probeState) bool { return !state.isInFlight })
+}
 
 // isFirstSearch reports whether the route has never probed, and candidates are the members in a map. Any of them names
 // the leader, so the others are probed only if that takes longer than quickProbeInterval.

@@ -154,7 +154,7 @@ func (r *route) addWaiter() (removeWaiter func()) {
 	r.waiterCount++
 	if !r.isMonitoring {
 		r.isMonitoring = true
-		r.outage.resumeProbing()
+		r.resumeProbing()
 		go r.runMonitor()
 	}
 	return func() {
