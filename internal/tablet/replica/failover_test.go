@@ -19,10 +19,21 @@ const (
 	routerProbeInterval = 100 * time.Millisecond
 )
 
+// leaderContact is what a router delivers to the former leader.
+type leaderContact int
+
+const (
+	noContact leaderContact = iota
+	probesOnly
+	writeAndProbes
+)
+
 // measureFailover returns the virtual time from injectFault to the next leader's first write. The fault comes under
 // writes, or after a pause in which the tablet may have become idle. Only then does the write's router wake the
 // members.
-func measureFailover(t *testing.T, seed uint64, pause time.Duration, injectFault func(*simulator)) time.Duration {
+func measureFailover(
+	t *testing.T, seed uint64, pause time.Duration, contact leaderContact, injectFault func(*simulator),
+) time.Duration {
 	s := startScenario(t, seed)
 	s.maxDelay, s.maxSyncDelay = 3*time.Millisecond, 10*time.Millisecond
 	for endTime := s.now + s.drawDuration(time.Second); s.now < endTime; s.runFor(s.drawDuration(TickInterval)) {
@@ -38,11 +49,12 @@ func measureFailover(t *testing.T, seed uint64, pause time.Duration, injectFault
 	}
 	faultTime := s.now
 	injectFault(s)
-	// A router that reaches the leader has sent it the write before any probe.
-	probedNodes := s.nodes[1:]
-	if s.getNode(1).isUp && (pause == 0 || seed%2 == 0) {
+	probedNodes := s.nodes
+	if contact == noContact {
+		probedNodes = s.nodes[1:]
+	}
+	if contact == writeAndProbes && s.getNode(1).isUp {
 		s.checker.submitWrite(s.getNode(1))
-		probedNodes = s.nodes
 	}
 	for delay := routerProbeDelay; pause > 0 && delay < maxFailoverDelay; delay += routerProbeInterval {
 		s.scheduleEvent(delay, func() { s.wakeNodes(probedNodes) })
@@ -67,10 +79,12 @@ func TestFailoverDelayInVirtualTime(t *testing.T) {
 			t.Parallel()
 			var delays []time.Duration
 			for seed := range uint64(failoverSeedCount) {
-				delays = append(delays, measureFailover(t, seed, 0, injectFault))
+				delays = append(delays, measureFailover(t, seed, 0, writeAndProbes, injectFault))
 				if seed%3 == 0 {
 					pause := time.Duration(seed+1) * 10 * time.Millisecond
-					delays = append(delays, measureFailover(t, seed, pause, injectFault))
+					for _, contact := range []leaderContact{noContact, probesOnly, writeAndProbes} {
+						delays = append(delays, measureFailover(t, seed, pause, contact, injectFault))
+					}
 				}
 			}
 			slices.Sort(delays)

@@ -44,10 +44,22 @@ func (r *Replica) Wake() {
 		r.leaderTick -= min(r.leaderTick, creditTicks)
 		r.campaignTick -= creditTicks
 	case r.isIdle && r.role == raft.StateLeader:
+		r.ageIdleResponses()
 		// The timers of woken followers are running, and the next periodic heartbeat may be two ticks away.
 		r.stepNode(&raftpb.Message{Type: raftpb.MsgBeat.Enum(), From: new(raft.LocalAppendThread)})
 	}
 	r.noteActivity()
+}
+
+// ageIdleResponses gives the responses to the last idle heartbeat the highest age that they can have at a wake. A leader
+// that cannot receive holds off an election until they expire, which then does not depend on the heartbeats' phase.
+func (r *Replica) ageIdleResponses() {
+	if r.leaderState == nil {
+		return
+	}
+	for id, responseTick := range r.leaderState.responseTicks {
+		r.leaderState.responseTicks[id] = min(responseTick, r.tick-(heartbeatTicks-1))
+	}
 }
 
 // ignoresWake reports whether message is from a leader that is still idle although this replica has been woken. That

@@ -141,7 +141,7 @@ func TestStoppedLeaderIsReplacedWithoutATimeout(t *testing.T) {
 	}
 	var delays []time.Duration
 	for seed := range uint64(failoverSeedCount) {
-		delays = append(delays, measureFailover(t, seed, 0, func(s *simulator) {
+		delays = append(delays, measureFailover(t, seed, 0, writeAndProbes, func(s *simulator) {
 			s.crashNode(s.getNode(1))
 			s.crashNode(s.nodes[1+s.random.IntN(6)])
 			s.reportStopped(1)

@@ -19,7 +19,7 @@ func TestSlowSyncsDoNotSplitTheVoteAfterThreeCrashes(t *testing.T) {
 	const syncDelay = 2 * campaignSpacing
 	var delays []time.Duration
 	for seed := range uint64(failoverSeedCount) {
-		delays = append(delays, measureFailover(t, seed, 0, func(s *simulator) {
+		delays = append(delays, measureFailover(t, seed, 0, writeAndProbes, func(s *simulator) {
 			s.minSyncDelay = syncDelay
 			s.crashNode(s.getNode(1))
 			for _, index := range s.random.Perm(6)[:2] {
