@@ -116,8 +116,9 @@ func TestWriteFixtures(t *testing.T) {
 	if !*shouldWriteFixture {
 		t.Skip("needs -write-fixture")
 	}
-	writeFixture(t)
-	writeFourthParityFixture(t)
+	t.Run("cluster", writeFixture)
+	t.Run("fourth-parity", writeFourthParityFixture)
+	t.Run("transfers", writeTransferFixture)
 }
 
 // TestStoredFixture fails if this build cannot read what an earlier one has stored.

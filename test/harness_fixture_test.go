@@ -167,9 +167,13 @@ func (cluster *fixtureCluster) putObjects(prefix string) {
 	cluster.putObject(lockedBucket, prefix+"held", 9000, minio.PutObjectOptions{LegalHold: minio.LegalHoldEnabled})
 }
 
-func (cluster *fixtureCluster) readVersions() (versions []fixtureVersion) {
+func (cluster *fixtureCluster) readVersions() []fixtureVersion {
+	return cluster.readBucketVersions(bucketName, lockedBucket)
+}
+
+func (cluster *fixtureCluster) readBucketVersions(buckets ...string) (versions []fixtureVersion) {
 	t := cluster.t
-	for _, bucket := range []string{bucketName, lockedBucket} {
+	for _, bucket := range buckets {
 		for entry := range cluster.client.Client.ListObjects(t.Context(), bucket,
 			minio.ListObjectsOptions{WithVersions: true, Recursive: true}) {
 			require.NoError(t, entry.Err)
