@@ -49,7 +49,7 @@ func TestDrainOfSmallCohortNeedsFlagAndMovesWholeVolumes(t *testing.T) {
 	require.Zero(t, cluster.waitForPolicy().LogicalBytesShared)
 	cohorts := cluster.listCohorts()
 	require.Equal(t, map[string]int64{"6+3": sumSizes(objects)}, cohorts[0].LogicalBytesByProfile)
-	// These writes take nodes of c1 if one of c0 is slow. TestNewVolumeIsNotSharedWithACohortThatIsTooSmall checks
+	// These writes take nodes of c1 if one of c0 is slow. TestWritesBesideADrainedSmallCohortAreNotShared checks
 	// their placement.
 	objects = append(objects, cluster.putObjects("later/", slices.Repeat([]int64{3 * mebibyte}, 4))...)
 	require.Equal(t, map[string]int64{"6+3": sumSizes(objects)}, cluster.waitForPolicy().LogicalBytesByProfile)
@@ -61,6 +61,19 @@ func TestDrainOfSmallCohortNeedsFlagAndMovesWholeVolumes(t *testing.T) {
 	cluster.runAdminCommand("scrub", "--wait")
 	cluster.killDataNodes()
 	cluster.verifyObjects(objects)
+}
+
+// Cohort c0 has 5 spare nodes, so a write that avoids slow nodes needs none of c1.
+func TestWritesBesideADrainedSmallCohortAreNotShared(t *testing.T) {
+	cluster := startCluster(t, "--nodes", "40", "--racks", "20", "--cohorts", "2", "--tablets", "1",
+		"--chunk-size", "64KiB", "--volume-size", "768KiB")
+	cluster.runAdminCommand("node", "drain", "n34", "n35", "n36", "n37", "n38", "n39", "--allow-other-cohorts")
+	require.Contains(t, cluster.runAdminCommand("cohort", "list"), "14 of 20, 6 draining")
+	objects := cluster.putObjects("objects/", slices.Repeat([]int64{3 * mebibyte}, 8))
+	status := cluster.getStatus()
+	require.Greater(t, status.VolumeCount, 15)
+	require.Zero(t, status.LogicalBytesShared)
+	require.Equal(t, map[string]int64{"6+3": sumSizes(objects)}, cluster.listCohorts()[0].LogicalBytesByProfile)
 }
 
 func TestRebalanceUndoesSharingByRepair(t *testing.T) {

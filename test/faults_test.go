@@ -20,6 +20,7 @@ import (
 	"restripe/internal/erasure"
 	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/rpc"
+	"restripe/internal/shard"
 )
 
 func TestFaultsDuringConversionsLoseNoData(t *testing.T) {
@@ -74,6 +75,36 @@ func TestFaultsDuringConversionsLoseNoData(t *testing.T) {
 		for _, traffic := range traffics {
 			require.NoError(t, traffic.VerifyHistory(t.Context()))
 		}
+	})
+}
+
+// The other fault runs pack a small row after -fault-pack-delay, so their waves rarely convert one.
+func TestFaultsDuringConversionsLoseNoStagedRow(t *testing.T) {
+	runForEachBasis(t, func(t *testing.T, basis erasure.Basis) {
+		cluster := startFaultCluster(t, "--parity-basis", string(basis), "--chunk-size", "256KiB", "--tablets", "1",
+			"--volume-size", "24MiB", "--pack-delay", "1h", "--repair-delay", faultRepairDelay.String(),
+			"--conversion-cap", "0.5%")
+		run := newFaultRun(cluster, basis, slices.Repeat([]int64{5000, 300 * kibibyte, mebibyte}, 8))
+		traffics := run.startTraffic(workload.TrafficOptions{
+			RequestInterval: 100 * time.Millisecond, MaxObjectSize: 256 * kibibyte,
+		})
+		defer run.investigateFailure(traffics)
+		for index, profile := range []string{"12+3", "6+3"} {
+			run.runRound(index, mixedFault, profile)
+			run.convertAndWait(profile)
+			for _, object := range run.objects[:3] {
+				row := run.locateObject(object.Key).Rows[0]
+				require.Equal(t, profile, row.Profile, object.Key)
+				require.NotContains(t, row.Volume, shard.PackedSuffix, object.Key)
+			}
+		}
+		assert.Positive(t, run.interruptedWaveCount)
+		for _, traffic := range traffics {
+			run.verifyTraffic(traffic)
+		}
+		run.waitUntilHealthy()
+		run.killFullestNodes(maxFaultyNodeCount)
+		run.verifyObjects(run.objects)
 	})
 }
 

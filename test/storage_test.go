@@ -205,13 +205,12 @@ func (cluster *testCluster) startUploads(uploadCount int) (abortUploads func()) 
 func TestDeletingEverythingLeavesUnderOnePercent(t *testing.T) {
 	cluster := startCluster(t, "--range-split-objects", "500")
 	nodes := cluster.readManifest().Nodes
-	// The checkpoint of the usage has a fixed size of 256 timestamps, and an empty cluster stores it after a minute.
-	initialMetadataBytes := cluster.getStatus().MetadataBytes
-	var emptyMetadataBytes int64
+	emptyMetadataBytes := cluster.getStatus().MetadataBytes
+	// The checkpoint of the usage has 256 timestamps whatever the cluster holds, and is first stored after a minute.
+	const checkpointBytes = 2319
 	waitUntil(t, "the root has stored the checkpoint of the usage", func() bool {
 		time.Sleep(time.Second)
-		emptyMetadataBytes = cluster.getStatus().MetadataBytes
-		return emptyMetadataBytes >= initialMetadataBytes+256*7
+		return cluster.getStatus().MetadataBytes >= emptyMetadataBytes+checkpointBytes
 	})
 
 	// The largest objects are uploaded in parts, and their readers pin them.
@@ -241,7 +240,8 @@ func TestDeletingEverythingLeavesUnderOnePercent(t *testing.T) {
 		status.MetadataBytes, peakMetadataBytes, emptyMetadataBytes)
 	assert.Less(t, shardBytes, peakShardBytes/100)
 	// The audit log, the wave's report and the bucket's directory stay. They take 0.23% of the peak.
-	assert.Less(t, status.MetadataBytes-emptyMetadataBytes, peakMetadataBytes*3/1000)
+	assert.Less(t, status.MetadataBytes-emptyMetadataBytes-checkpointBytes, peakMetadataBytes*3/1000)
+	assert.Less(t, emptyMetadataBytes, peakMetadataBytes/100)
 	assert.Positive(t, status.MetadataBytes)
 	assert.Zero(t, status.LogicalBytes)
 	assert.Zero(t, status.VolumeCount)

@@ -2,6 +2,7 @@ package crash
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -63,8 +64,11 @@ func TestWritesSurviveTheLossOfADeclaredHost(t *testing.T) {
 		chunkCounts[node.settings.Host]++
 	}
 	require.Equal(t, map[string]int{"host0": 3, "host1": 3, "host2": 3, "host3": 3, "host4": 3}, chunkCounts)
-	c.stopNodes(c.storageNodes[:nodesPerHost]...)
-	require.NoError(t, c.s3.VerifyObjects(c.ctx, objects))
+	for hostNodes := range slices.Chunk(c.storageNodes, nodesPerHost) {
+		c.stopNodes(hostNodes...)
+		require.NoError(t, c.s3.VerifyObjects(c.ctx, objects), "without %s", hostNodes[0].settings.Host)
+		c.startNodes(hostNodes...)
+	}
 }
 
 func TestWritesSurviveTheHostToWhichANodeHasMoved(t *testing.T) {

@@ -1,18 +1,22 @@
 package crash
 
 import (
+	"bufio"
 	"bytes"
 	"context"
+	"encoding/xml"
 	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -32,8 +36,6 @@ import (
 const (
 	transferTabletCount = 4
 	minPartSize         = 5 << 20
-	// transferTestTimeout only ends a test that hangs. It covers several restarts, or all cases of a cluster.
-	transferTestTimeout = 4 * testTimeout
 )
 
 // transferCluster stores its buckets as ranges, which split from 100 versions on.
@@ -165,6 +167,34 @@ func (c *transferCluster) sendPart(
 	return minio.CompletePart{PartNumber: number, ETag: part.ETag}, err
 }
 
+// sendRefusedPart returns the S3 error of an UploadPart. The gateway answers before the end of body and closes the
+// connection, and an http.Transport then returns either that response or the error of its write.
+func (c *transferCluster) sendRefusedPart(key, uploadID string, body io.Reader, size int) error {
+	query := url.Values{"uploadId": {uploadID}, "partNumber": {"1"}}
+	location, err := c.core.Presign(c.ctx, http.MethodPut, c.bucket, key, time.Hour, query)
+	if err != nil {
+		return err
+	}
+	connection, err := new(net.Dialer).DialContext(c.ctx, "tcp", location.Host)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	defer context.AfterFunc(c.ctx, func() { _ = connection.Close() })()
+	request := &http.Request{Method: http.MethodPut, URL: location, Body: io.NopCloser(body), ContentLength: int64(size)}
+	go func() { _ = request.Write(connection) }()
+	response, err := http.ReadResponse(bufio.NewReader(connection), request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	refusal := minio.ErrorResponse{StatusCode: response.StatusCode}
+	if err := xml.NewDecoder(response.Body).Decode(&refusal); err != nil {
+		return fmt.Errorf("decode the response with status %d: %w", response.StatusCode, err)
+	}
+	return refusal
+}
+
 func (c *transferCluster) putPart(key, uploadID string, number int, content []byte) minio.CompletePart {
 	c.t.Helper()
 	part, err := c.sendPart(key, uploadID, number, bytes.NewReader(content), len(content))
@@ -287,9 +317,6 @@ func startTransferCluster(t *testing.T, adjust func(*metadata.Settings)) *transf
 	options.settings.TabletCount, options.settings.RangeSplitObjects = transferTabletCount, 100
 	adjust(&options.settings)
 	c := startCluster(t, options)
-	ctx, cancel := context.WithTimeout(t.Context(), transferTestTimeout)
-	t.Cleanup(cancel)
-	c.ctx = ctx
 	return &transferCluster{testCluster: c, core: c.newS3Client(), bucket: c.getTarget().Bucket}
 }
 

@@ -207,17 +207,18 @@ func TestRestoreOutlastsRestartOfAllMetadataServers(t *testing.T) {
 	objects := c.putObjects("large/", []int64{rowSize})
 	directory := c.backUpMetadata()
 	c.wipeMetadata()
-	// The restart ends checkpoints and audits, so that the next access to a shard file is the restore's.
-	c.stopNodes(c.storageNodes...)
-	for _, node := range c.storageNodes {
-		node.startServer()
-	}
 	c.startMetadataServers()
+	// A checkpoint can access a shard file before the restore has claimed the servers, and thus before it outlasts them.
+	isUnclaimed := func(node *testNode) bool {
+		seed := topology.Peer{Address: node.settings.Address}
+		state, err := membership.InspectNode.Call(c.ctx, c.client.RPC, seed, metadata.Empty{})
+		return err == nil && state.Epoch == 0
+	}
 	surveyStarted, serversRestarted := make(chan struct{}), make(chan struct{})
 	signalSurvey := sync.OnceFunc(func() { close(surveyStarted) })
 	names := slices.Collect(maps.Keys(c.listShardFileStates()))
 	c.setShardInjector(func(_ memfs.Operation, path string) error {
-		if slices.Contains(names, filepath.Base(path)) {
+		if slices.Contains(names, filepath.Base(path)) && !slices.ContainsFunc(c.metadataNodes, isUnclaimed) {
 			signalSurvey()
 			<-serversRestarted
 		}

@@ -2,6 +2,7 @@ package crash
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"slices"
@@ -36,7 +37,9 @@ func TestContentsStayUsableAfterTheirKeysMove(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := &transferCluster{testCluster: new(*shared.testCluster), core: shared.core, bucket: name}
-			c.t = t
+			ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+			defer cancel()
+			c.t, c.ctx = t, ctx
 			require.NoError(
 				t,
 				c.core.MakeBucket(c.ctx, name, minio.MakeBucketOptions{ObjectLocking: name == "versions"}),
@@ -112,12 +115,10 @@ func testUploadsAcrossTransfers(c *transferCluster) {
 	parts[2] = c.putPart("key", uploadID, 9, contents[2][:10])
 	c.moveBucket()
 
-	// The rest of this part fits into the socket, so an early response causes no failed write.
-	requireCode(c.t, "NoSuchUpload", c.sendAcross(contents[0][:3*rowSize], func() {
+	requireCode(c.t, "NoSuchUpload", c.sendAcross(contents[0], func() {
 		require.NoError(c.t, c.core.AbortMultipartUpload(c.ctx, c.bucket, "key", abortedID))
 	}, func(body io.Reader) error {
-		_, err := c.sendPart("key", abortedID, 1, body, 3*rowSize)
-		return err
+		return c.sendRefusedPart("key", abortedID, body, len(contents[0]))
 	}))
 
 	// A completion that the owner refuses leaves the upload as it was.

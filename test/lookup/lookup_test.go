@@ -34,9 +34,7 @@ var (
 	readRate      = flag.Float64("read-rate", 265, "reads per second of each gateway")
 	writeRate     = flag.Float64("write-rate", 15, "writes per second of each gateway")
 	phaseDuration = flag.Duration("phase", 3*time.Second, "virtual duration of each phase")
-	// No choice of server avoids a pause of the gateway, and a single long one exceeds 1% of a short phase.
-	pausesGateways = flag.Bool("pause-gateways", false, "give the gateways the pauses of a normal machine")
-	seed           = flag.Uint64("seed", 1, "seed of the pauses, the delays and the requests")
+	seed          = flag.Uint64("seed", 1, "seed of the pauses, the delays and the requests")
 )
 
 const (
@@ -118,9 +116,7 @@ func startSite(t *testing.T, credentials *rpc.Credentials) *site {
 		require.NoError(t, tablet.Bootstrap(t.Context(), client, id, members[id]))
 	}
 	for _, gateway := range s.gateways {
-		if *pausesGateways {
-			gateway.setPauses(normalPauses)
-		}
+		gateway.setPauses(normalPauses)
 		router := routing.NewRouter(newClient(gateway), func(id tablet.ID) []topology.Peer { return members[id] })
 		s.routers = append(s.routers, router)
 	}
@@ -143,22 +139,23 @@ func (s *site) makeRequest(t *testing.T, router *routing.Router, id tablet.ID, k
 	}
 }
 
-// runClients sends requests at Poisson times, and returns the sorted durations of the reads.
+// runClients sends requests at Poisson times, and returns the sorted durations of the reads. These omit the pauses
+// of their own gateway: no choice of server avoids one, and a single long one exceeds 1% of a short phase.
 func (s *site) runClients(t *testing.T, duration time.Duration) (durations []time.Duration) {
 	var requests sync.WaitGroup
 	var mutex sync.Mutex
 	random, rate := rand.New(rand.NewPCG(*seed, uint64(time.Now().UnixNano()))), *readRate+*writeRate
 	for endAt := time.Now().Add(duration); time.Now().Before(endAt); {
 		time.Sleep(time.Duration(random.ExpFloat64() / rate / float64(len(s.routers)) * float64(time.Second)))
-		router, id := s.routers[random.IntN(len(s.routers))], tablet.ID(random.IntN(*tabletCount))
+		gatewayIndex, id := random.IntN(len(s.routers)), tablet.ID(random.IntN(*tabletCount))
 		key, isWrite := byte(random.IntN(1+random.IntN(keyCount))), random.Float64()*rate < *writeRate
 		requests.Go(func() {
 			startedAt := time.Now()
-			s.makeRequest(t, router, id, key, isWrite)
+			s.makeRequest(t, s.routers[gatewayIndex], id, key, isWrite)
 			mutex.Lock()
 			defer mutex.Unlock()
 			if !isWrite {
-				durations = append(durations, time.Since(startedAt))
+				durations = append(durations, s.gateways[gatewayIndex].measureRunningTime(startedAt))
 			}
 		})
 	}

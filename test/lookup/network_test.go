@@ -26,6 +26,8 @@ type pauseModel struct {
 	meanDuration time.Duration
 }
 
+type pause struct{ startAt, endAt time.Time }
+
 // machine handles one packet at a time, in either direction, and none during a pause. Each write is one packet.
 // It implements rpc.Dialer and net.Listener.
 type machine struct {
@@ -40,6 +42,8 @@ type machine struct {
 	random                       *rand.Rand
 	pauses                       pauseModel
 	freeAt, pausedAt, pauseEndAt time.Time
+	// blockingPauses are those that have delayed a packet, in order.
+	blockingPauses []pause
 }
 
 func newMachine(ctx context.Context, peers map[string]*machine, address string, packetCost time.Duration) *machine {
@@ -69,10 +73,23 @@ func (m *machine) handlePacket() (handlingDelay, linkDelay time.Duration) {
 	}
 	if m.pauses.share > 0 && startAt.After(m.pausedAt) {
 		startAt = m.pauseEndAt
+		m.blockingPauses = append(m.blockingPauses, pause{m.pausedAt, m.pauseEndAt})
 	}
 	m.freeAt = startAt.Add(m.packetCost)
 	linkDelay = time.Duration(float64(medianLinkDelay) * math.Exp(linkDelaySigma*m.random.NormFloat64()))
 	return time.Until(m.freeAt), linkDelay
+}
+
+// measureRunningTime returns the time since startedAt, without the machine's blockingPauses.
+func (m *machine) measureRunningTime(startedAt time.Time) time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	duration := time.Since(startedAt)
+	runningTime := duration
+	for _, blocking := range m.blockingPauses {
+		runningTime -= max(0, min(duration, blocking.endAt.Sub(startedAt))-max(0, blocking.startAt.Sub(startedAt)))
+	}
+	return runningTime
 }
 
 func (m *machine) DialContext(_ context.Context, _, address string) (net.Conn, error) {

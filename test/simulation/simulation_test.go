@@ -156,7 +156,7 @@ func TestNodesShareTheCapOfTheirMachine(t *testing.T) {
 		`{"SmallCount": 10, "GetsPerSecond": 2, "PutsPerSecond": 0, "LargeBytes": 600000000}`)
 	checkByteBound(t, report.Wave)
 	assert.LessOrEqual(t, report.Links.PeakShare, 1.0)
-	assert.Greater(t, report.Links.BusiestShare, 0.65)
+	assert.Greater(t, report.Links.BusiestShare, 0.7)
 	assert.Greater(t, report.Wave.Seconds, report.Wave.MinSeconds)
 	assert.Greater(t, report.Wave.MinSeconds, 0.5*report.Wave.Seconds)
 	assert.InEpsilon(t, report.Wave.Seconds, report.Wave.PlannedSeconds, 0.25)
@@ -170,8 +170,7 @@ func TestDryRunsFollowTheMeasuredDisks(t *testing.T) {
 		"ChunkBytes": 262144, "VolumeBytes": 12582912, "DrainCount": 2,
 		"Disk": {"BytesPerSecond": 1e6, "IsRotational": false}}`)
 	assert.InEpsilon(t, report.Drains[1].Seconds, report.Drains[1].PlannedSeconds, 0.25)
-	// The random placement of so few volumes adds to the error of this short wave, which is 10 to 17% in most runs.
-	assert.InEpsilon(t, report.Wave.Seconds, report.Wave.PlannedSeconds, 0.4)
+	assert.InEpsilon(t, report.Wave.Seconds, report.Wave.PlannedSeconds, 0.25)
 }
 
 func TestWindowThatClosesDuringBuildsStopsThemAndRepeatsNoBytes(t *testing.T) {

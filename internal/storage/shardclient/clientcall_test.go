@@ -19,6 +19,7 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/erasure"
 	"restripe/internal/rpc"
+	"restripe/internal/rpc/health"
 	"restripe/internal/shard"
 	"restripe/internal/storage"
 	"restripe/internal/storage/shardclient"
@@ -290,6 +291,29 @@ func TestStarvedConnectionDoesNotExcludeNodeWhileOtherPayloadsArriveSlowly(t *te
 	fixture.requireFirstChunk()
 }
 
+// installProbeCounter returns the number of running health probes of the client class. It must precede the first call
+// of client.
+func installProbeCounter(client *rpc.Client) *atomic.Int64 {
+	const pingMethod rpc.Method[struct{}, rpc.DiskStatus] = "rpc.Ping"
+	var probeCount atomic.Int64
+	client.Health.Close()
+	client.Health = health.NewTable(func(ctx context.Context, peer topology.Peer) (health.Outcome, time.Duration) {
+		if qos.GetClass(ctx) == qos.ClassClient {
+			probeCount.Add(1)
+			defer probeCount.Add(-1)
+		}
+		status, err := pingMethod.Call(ctx, client, peer, struct{}{})
+		switch {
+		case err == nil:
+			return health.Answered, status.Delay
+		case ctx.Err() != nil:
+			return health.Cancelled, 0
+		}
+		return health.Failed, 0
+	})
+	return &probeCount
+}
+
 func TestSaturatedLinkLimitsConcurrentReads(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
@@ -297,6 +321,7 @@ func TestSaturatedLinkLimitsConcurrentReads(t *testing.T) {
 	t.Parallel()
 	const readerCount, sampleCount = 20, 100
 	volume := storagetest.NewVolume(t, erasure.Nested, storagetest.WideProfile)
+	probeCount := installProbeCounter(volume.Gateway.Client)
 	row, sources, newFilter := volume.AppendFullRow(
 		32,
 	), volume.LocateShards(
@@ -321,8 +346,10 @@ func TestSaturatedLinkLimitsConcurrentReads(t *testing.T) {
 	require.Eventually(t, func() bool {
 		for range sampleCount {
 			// The calls include the probes of late nodes, which overlap on a saturated link.
+			callCount := volume.Gateway.Client.CountRunningCalls(qos.ClassClient)
 			if volume.Client.CountRunningReads() > readerCount/3 ||
-				volume.Gateway.Client.CountRunningCalls(qos.ClassClient) > readerCount*storagetest.DataSlots/2 ||
+				callCount-probeCount.Load() > readerCount*storagetest.DataSlots/3 ||
+				callCount > readerCount*storagetest.DataSlots/2 ||
 				clock.Sleep(t.Context(), 30*time.Millisecond) != nil {
 				return false
 			}
