@@ -174,4 +174,6 @@ A file describes the code of its time. The manual in [docs/](../docs) describes 
 - [The black-box scripts whose set-up no longer applies](black-box-scripts.md)
 - [Check of the promises with commit batches, hash slots and encryption](commit-batch-check.md)
 - [Final check of the promises](final-promise-check.md)
+- [Tests that were eased](eased-tests.md)
+- [Contradictions in the manual](manual-contradictions.md)
 - [Figures of earlier versions](earlier-performance.md)

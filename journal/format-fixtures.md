@@ -31,5 +31,5 @@ The comparison found no change of an encoding by the split of the packages. Agai
 
 ## Limits
 
-The comparison sees no change of meaning, of a key's layout or of a custom encoding. No stored cluster holds a transfer in progress or `generated.json`.
+The comparison sees no change of meaning, of a key's layout or of a custom encoding. No stored cluster holds `generated.json`, and only level 5 has [transfers in progress](bugs/l72-fixture-with-transfers.md).
 The root deletes activity after 100 days, and then only the structure of that record is checked.

@@ -26,7 +26,7 @@ A member now also refuses if the root has recorded a later membership than its o
 
 ## The model
 
-`go test ./test/lookup -v -servers 33 -tablets 132 -gateways 8 -phase 10s -pause-gateways` runs real hosts and routers in virtual time, at the site's rates. A link's delay is log-normal, with a median of 0.8 ms and σ = 1.
+`go test ./test/lookup -v -servers 33 -tablets 132 -gateways 8 -phase 10s` runs real hosts and routers in virtual time, at the site's rates. A link's delay is log-normal, with a median of 0.8 ms and σ = 1.
 A server handles one packet per 100 µs and a gateway one per 20 µs. A normal machine is paused for 1% of the time, a busy one for 6% and a slow one for 55%, in pauses of 10, 15 and 20 ms in the mean.
 Those values were chosen to resemble the site's percentiles, and not measured. Each figure is one run of 21,000 reads; repeated runs differed by up to 2 ms.
 

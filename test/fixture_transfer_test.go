@@ -25,9 +25,6 @@ import (
 )
 
 const (
-	transferPattern     = "testdata/transfers-v*.gob.gz"
-	currentTransferPath = "testdata/transfers-v5.gob.gz"
-
 	// Each of these buckets has a transfer of all its objects, whose first batch has stopped at another step.
 	importingBucket = "importing" // The destination has the first of two chunks, and no tablet owns the batch.
 	importedBucket  = "imported"  // The destination owns the batch, and the root does not know that.

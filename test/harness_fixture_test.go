@@ -40,6 +40,8 @@ const (
 	// fourthParityPattern matches the fixtures of 16 nodes with 9 metadata servers.
 	fourthParityPattern     = "testdata/fourth-parity-v*.gob.gz"
 	currentFourthParityPath = "testdata/fourth-parity-v5.gob.gz"
+	transferPattern         = "testdata/transfers-v*.gob.gz"
+	currentTransferPath     = "testdata/transfers-v5.gob.gz"
 	// These test-only keys are stored in the fixture, and protect nothing.
 	fixtureAccessKey = "TESTONLYFIXTUREKEY00"
 	fixtureSecretKey = "test-only-secret-of-the-stored-fixture-0"

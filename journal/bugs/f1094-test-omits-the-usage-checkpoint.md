@@ -6,3 +6,5 @@
 - **Fix.** The test waits for that record before it takes the size of the empty cluster. The limit and the workload are unchanged, and so is the product: guarantee 19 allows 19,900 bytes here.
 - **Checked** by a model-run test that did not write the change: as strict as before, with a remainder of 4,396 bytes. A second review counted it as less strict, because the baseline now includes that record.
 - **Cost.** The test lasts a minute longer, on an idle cluster.
+
+[A later review](../eased-tests.md) has made the tests stricter.

@@ -7,3 +7,5 @@ The bound on reads is unchanged, and that on all calls is looser. An independent
 
 **`TestRepairDecodesAroundASourceWithAQueue`**, in 4 of 5 such runs. It held a disk for 5 s, which is not four times the median input on a busy machine. The wait now grows with the time until the other sources were read, and 24 of 24 runs passed.
 A first repair as a warm-up was wrong: it opened the disk's window, so the held operation delayed nothing.
+
+[A later review](../eased-tests.md) has made the tests stricter.

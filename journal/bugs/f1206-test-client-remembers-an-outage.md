@@ -5,3 +5,5 @@
 - **Fix.** The test reads the map through the client that has sent the release, and has thus reached the new leader. The assertion is unchanged.
 - **Test.** It passed in 20 of 20 concurrent runs.
 - **What remains.** Within 10 s of an outage, a router's first call can fail as unavailable although the tablet serves again. That is the cost of failing calls early.
+
+The router was at fault after all: see [F1360](f1360-first-call-after-an-outage.md).

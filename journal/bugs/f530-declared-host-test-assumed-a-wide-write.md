@@ -6,3 +6,5 @@ The test restarts two nodes at new addresses, and wrote as soon as the root's ma
 Their host has 2 nodes left, 12+3 needs 3, so the write is narrowed to 6+3, as designed.
 
 The test now writes until a row is wide, and asserts the same placement of that row. It verifies the narrow rows too after the host's loss.
+
+[A later review](../eased-tests.md) has made the tests stricter.

@@ -8,3 +8,5 @@ go test ./test -run FaultsDuringConversionsLoseNoData/BASIS -fault-seed 11 -faul
 
 Each basis passed one such run on 4 cores, in 204 and 227 s, with every kind of fault once. No row was due for packing before the final `gc`, so the waves converted staged rows.
 The product did not change. The 30-minute runs were not repeated, and the default suite still packs after 500 ms.
+
+[A later review](../eased-tests.md) has made the tests stricter.

@@ -1,0 +1,37 @@
+# Tests that were eased
+
+These tests had been changed after they failed. A model-run review compared each with its earlier version. F535 has [its own file](bugs/f535-two-broken-links-in-a-scrub-test.md).
+
+## The product was wrong
+
+| Test | How it was eased | Now |
+|---|---|---|
+| `TestReleaseOutlastsAnOutageOfTheRoot` | It read the map through another client | Restored, with the fix of [F1360](bugs/f1360-first-call-after-an-outage.md) |
+| `measureFailover` (L64) | It dropped a case that took 1.35 s | Restored, with the fix of [F1361](bugs/f1361-late-failover-of-an-idle-leader.md) |
+
+## The earlier limit holds
+
+| Test | How it was eased | Now |
+|---|---|---|
+| `TestDryRunsFollowTheMeasuredDisks` (L63) | An error of 40% instead of 25% | 25%. It was 2 to 15% in 40 runs |
+| `TestNodesShareTheCapOfTheirMachine` (L63) | A share of 0.65 instead of 0.70 | 0.70. It was 0.73 to 0.83 in 40 runs |
+| The transfer tests (L63) | 8 minutes instead of 2 | 2 minutes. The longest took 42 s on 3 busy cores |
+
+The simulator's placement is not seeded, so the first two are not deterministic. Their earlier failures were not traced, and no change is known to have removed them.
+
+## The test was wrong
+
+| Test | Why it failed | Replacement |
+|---|---|---|
+| `TestSaturatedLinkLimitsConcurrentReads` (F1097) | Its limit of 80 calls for the reads also counted health probes | It counts the probes apart, and allows 80 other calls. The later limits of 6 reads and 120 calls stay |
+| `TestDeletingEverythingLeavesUnderOnePercent` (F531, F1094) | The records of an empty cluster have a fixed size, so no share of an arbitrary peak bounds them. One of them appears after a minute | The baseline is again that of the start, plus the exact size of that record. The baseline must now be under 1% of the peak too, which nothing had bounded |
+| `TestWritesSurviveTheLossOfADeclaredHost` (F530) | It required a wide row while the gateway could still avoid two nodes of one host. A narrower row is then the correct one | It still writes until a row is wide. All rows must now survive the loss of each of the 5 hosts, not only the first |
+| `TestRestoreOutlastsRestartOfAllMetadataServers` (F531) | It took any access to a shard file for the restore's. Before its claim a restore has changed nothing, and fails if a seed is down | The storage nodes no longer restart. The fault comes at the first access after the claim |
+| The aborted part of `TestContentsStayUsableAfterTheirKeysMove` (L63) | The gateway answers before the end of the body, as HTTP permits. Go's client then returns that answer or the error of its write | The part has 5 MiB again, and the test reads the answer from its own connection |
+| `TestSlowServersDoNotSetTheTailOfReads` (L64) | One pause of the gateway itself can exceed 1% of a phase | The gateways pause again, and each read's time omits only those pauses. The limit is the same |
+| `TestDeadNodeIsNotRemovedWhileOtherHoldersAreSilent` (L62) | It could kill a gateway of its own client, and then read through it | Unchanged. The assertions are the first ones, and the refusal does not depend on a node's gateway role |
+| `TestBackgroundMoveLeavesNoDeletedByteInADestinationThatARequestHasSealed` (L62) | It could block the disk of the read for which it waited | Unchanged. It forces the same interleaving, and names the two volumes where it had compared counts |
+| The cohort tests (L65) | Their cohorts have no spare node, so a write that avoids a slow node in each must share a volume | `TestWritesBesideADrainedSmallCohortAreNotShared` requires unshared writes on real processes, with 5 spare nodes |
+| The fault run (K38) | It packs after 500 ms, so its waves rarely convert a staged row | `TestFaultsDuringConversionsLoseNoStagedRow` adds a merge and a split under faults for each basis, and asserts that the rows were converted unpacked |
+
+**Not chosen for L65.** A gateway could wait for slow nodes while avoiding them would share a volume. Writes to small cohorts would then wait for a paused node, to save a move that `rebalance` makes later.
