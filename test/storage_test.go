@@ -17,9 +17,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/admin/waveadmin"
+	"restripe/internal/base/topology"
 	"restripe/internal/devtools/workload"
 	"restripe/internal/erasure"
 	"restripe/internal/storage/shardstore"
+	"restripe/internal/tablet"
 )
 
 type nodeShard struct {
@@ -206,12 +208,7 @@ func TestDeletingEverythingLeavesUnderOnePercent(t *testing.T) {
 	cluster := startCluster(t, "--range-split-objects", "500")
 	nodes := cluster.readManifest().Nodes
 	emptyMetadataBytes := cluster.getStatus().MetadataBytes
-	// The checkpoint of the usage has 256 timestamps whatever the cluster holds, and is first stored after a minute.
-	const checkpointBytes = 2319
-	waitUntil(t, "the root has stored the checkpoint of the usage", func() bool {
-		time.Sleep(time.Second)
-		return cluster.getStatus().MetadataBytes >= emptyMetadataBytes+checkpointBytes
-	})
+	emptyRecordBytes, _ := cluster.measureRecords()
 
 	// The largest objects are uploaded in parts, and their readers pin them.
 	large := cluster.putObjects("large/", []int64{mebibyte, 5 * mebibyte, 13 * mebibyte, 25 * mebibyte, 37 * mebibyte})
@@ -240,12 +237,54 @@ func TestDeletingEverythingLeavesUnderOnePercent(t *testing.T) {
 		status.MetadataBytes, peakMetadataBytes, emptyMetadataBytes)
 	assert.Less(t, shardBytes, peakShardBytes/100)
 	// The audit log, the wave's report and the bucket's directory stay. They take 0.23% of the peak.
-	assert.Less(t, status.MetadataBytes-emptyMetadataBytes-checkpointBytes, peakMetadataBytes*3/1000)
+	maxRemainingBytes := peakMetadataBytes * 3 / 1000
+	recordBytes, _ := cluster.measureRecords()
+	assert.Less(t, recordBytes-emptyRecordBytes, maxRemainingBytes)
+	assert.Less(t, status.MetadataBytes-emptyMetadataBytes, peakMetadataBytes/100)
 	assert.Less(t, emptyMetadataBytes, peakMetadataBytes/100)
 	assert.Positive(t, status.MetadataBytes)
 	assert.Zero(t, status.LogicalBytes)
 	assert.Zero(t, status.VolumeCount)
 	assert.Contains(t, cluster.runAdminCommand("status"), "Metadata:")
+	// MetadataBytes also counts the outcomes of requests, until their release or for 2 minutes.
+	waitUntil(t, "the outcomes have been deleted", func() bool {
+		// Each export adds an audit event, so the records are measured again.
+		currentRecordBytes, checkpointBytes := cluster.measureRecords()
+		outcomeBytes := cluster.getStatus().MetadataBytes - currentRecordBytes - checkpointBytes
+		t.Logf("records have grown by %d bytes, and outcomes take %d", recordBytes-emptyRecordBytes, outcomeBytes)
+		return recordBytes-emptyRecordBytes+outcomeBytes < maxRemainingBytes
+	})
+}
+
+// measureRecords returns the size of the records of all tablets. That of the usage's checkpoint is separate: the root
+// first stores it after a minute, with the same size whatever the cluster holds.
+func (cluster *testCluster) measureRecords() (recordBytes, checkpointBytes int64) {
+	const checkpointTable, maxCheckpointBytes = 0xc6, 2400
+	// MetadataBytes also counts the tag and the version of each record.
+	const overheadBytes = 9
+	t, client := cluster.t, cluster.newClusterClient()
+	defer client.RPC.Close()
+	clusterMap, err := client.SyncMap(t.Context())
+	require.NoError(t, err)
+	for id, entry := range clusterMap.Tablets {
+		var export bytes.Buffer
+		waitUntil(t, "the leader has exported its tablet", func() bool {
+			return slices.ContainsFunc(entry.Members, func(member topology.Peer) bool {
+				export.Reset()
+				return tablet.ExportRecords(t.Context(), client.RPC, member, id, &export) == nil
+			})
+		})
+		require.NoError(t, tablet.ReadExport(&export, func(record tablet.Record) error {
+			if size := int64(len(record.Key) + len(record.Value) + overheadBytes); record.Key[0] == checkpointTable {
+				checkpointBytes += size
+			} else {
+				recordBytes += size
+			}
+			return nil
+		}))
+	}
+	require.Less(t, checkpointBytes, int64(maxCheckpointBytes))
+	return recordBytes, checkpointBytes
 }
 
 var storageRatios = map[string]float64{"6+3": 1.5, "12+3": 1.25}
