@@ -24,7 +24,7 @@ The simulator's placement is not seeded, so the first two are not deterministic.
 | Test | Why it failed | Replacement |
 |---|---|---|
 | `TestSaturatedLinkLimitsConcurrentReads` (F1097) | Its limit of 80 calls for the reads also counted health probes | It counts the probes apart, and allows 80 other calls. The later limits of 6 reads and 120 calls stay |
-| `TestDeletingEverythingLeavesUnderOnePercent` (F531, F1094) | The records of an empty cluster have a fixed size, so no share of an arbitrary peak bounds them. One of them appears after a minute | The baseline is again that of the start, plus the exact size of that record. The baseline must now be under 1% of the peak too, which nothing had bounded |
+| `TestDeletingEverythingLeavesUnderOnePercent` (F531, F1094) | The records of an empty cluster have a fixed size, so no share of an arbitrary peak bounds them. One of them appears after a minute | The baseline is again that of the start, and that record has its own limit. Outcomes of requests may [expire first](bugs/f1362-outcomes-in-an-emptied-cluster.md). The baseline must now be under 1% of the peak too, which nothing had bounded |
 | `TestWritesSurviveTheLossOfADeclaredHost` (F530) | It required a wide row while the gateway could still avoid two nodes of one host. A narrower row is then the correct one | It still writes until a row is wide. All rows must now survive the loss of each of the 5 hosts, not only the first |
 | `TestRestoreOutlastsRestartOfAllMetadataServers` (F531) | It took any access to a shard file for the restore's. Before its claim a restore has changed nothing, and fails if a seed is down | The storage nodes no longer restart. The fault comes at the first access after the claim |
 | The aborted part of `TestContentsStayUsableAfterTheirKeysMove` (L63) | The gateway answers before the end of the body, as HTTP permits. Go's client then returns that answer or the error of its write | The part has 5 MiB again, and the test reads the answer from its own connection |
@@ -35,3 +35,10 @@ The simulator's placement is not seeded, so the first two are not deterministic.
 | The fault run (K38) | It packs after 500 ms, so its waves rarely convert a staged row | `TestFaultsDuringConversionsLoseNoStagedRow` adds a merge and a split under faults for each basis, and asserts that the rows were converted unpacked |
 
 **Not chosen for L65.** A gateway could wait for slow nodes while avoiding them would share a volume. Writes to small cohorts would then wait for a paused node, to save a move that `rebalance` makes later.
+
+## Open
+
+Two tests each failed in 1 of 20 runs, while six cores also ran four or more other clusters. Neither failure was traced.
+
+- `TestBackgroundMoveLeavesNoDeletedByteInADestinationThatARequestHasSealed` timed out before the destination was dropped.
+- The case `pins` of `TestContentsStayUsableAfterTheirKeysMove` took 78 s instead of 8, and a collection freed the pinned content. Its pin may have lapsed.
