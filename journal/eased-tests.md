@@ -41,4 +41,4 @@ The simulator's placement is not seeded, so the first two are not deterministic.
 Two tests each failed in 1 of 20 runs, while six cores also ran four or more other clusters. Neither failure was traced.
 
 - `TestBackgroundMoveLeavesNoDeletedByteInADestinationThatARequestHasSealed` timed out before the destination was dropped.
-- The case `pins` of `TestContentsStayUsableAfterTheirKeysMove` took 78 s instead of 8, and a collection freed the pinned content. Its pin may have lapsed.
+- The case `pins` of `TestContentsStayUsableAfterTheirKeysMove` took 78 s instead of 8, and a collection freed the content of its download. The test does not read meanwhile, and a gateway ends a download that stalls for a minute.
