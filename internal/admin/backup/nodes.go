@@ -268,17 +268,23 @@ func (nodes nodeSet) requireDistinctNames() error {
 	return nil
 }
 
-// hasLeftCluster reports whether the storage node id has been removed or replaced: it is in the range of some nodes'
-// successors, and all of those omit it.
-func (nodes nodeSet) hasLeftCluster(id topology.NodeID) (hasLeft bool) {
+// hasLeftCluster reports whether the storage node id has been removed or replaced: it is in the range of some node's
+// successors, which omit it, and all records that list it are older. Their nodes were down at the removal.
+func (nodes nodeSet) hasLeftCluster(id topology.NodeID) bool {
+	var listingVersions, omittingVersions []cluster.ProtectionVersion
 	for ownerID, owner := range nodes {
-		successors := owner.Protection.Successors
-		if slices.ContainsFunc(successors, func(peer topology.Peer) bool { return peer.ID == id }) {
-			return false
+		record := owner.Protection
+		if slices.ContainsFunc(record.Successors, func(peer topology.Peer) bool { return peer.ID == id }) {
+			listingVersions = append(listingVersions, record.Version)
+		} else if record.Successors.IsInRange(ownerID, id) {
+			omittingVersions = append(omittingVersions, record.Version)
 		}
-		hasLeft = hasLeft || successors.IsInRange(ownerID, id)
 	}
-	return hasLeft
+	return slices.ContainsFunc(omittingVersions, func(omitting cluster.ProtectionVersion) bool {
+		return !slices.ContainsFunc(listingVersions, func(listing cluster.ProtectionVersion) bool {
+			return !omitting.IsAfter(listing)
+		})
+	})
 }
 
 // listMissingNodes returns the names of the backup's storage nodes whose disks have not answered, and the addresses of

@@ -75,3 +75,16 @@ func TestSuccessorsShowWhichNodesDoNotCountForTheMajority(t *testing.T) {
 		require.Len(t, names, nodeCount/2)
 	}
 }
+
+// F1421: a node that was down during a removal still lists the removed node.
+func TestOnlyALaterRecordOverridesASuccessor(t *testing.T) {
+	newState := func(changeCount uint64, successorID topology.NodeID) membership.RestoreState {
+		return membership.RestoreState{Protection: cluster.ProtectionRecord{
+			Version: cluster.ProtectionVersion{ChangeCount: changeCount}, Successors: cluster.Successors{{ID: successorID}},
+		}}
+	}
+	for listingChangeCount, expected := range map[uint64]bool{4: true, 5: false, 6: false} {
+		nodes := nodeSet{1: newState(listingChangeCount, 8), 2: newState(5, 9), 3: newState(3, 9), 4: newState(7, 5)}
+		require.Equal(t, expected, nodes.hasLeftCluster(8), "change count %d", listingChangeCount)
+	}
+}
