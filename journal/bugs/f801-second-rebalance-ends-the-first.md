@@ -6,4 +6,4 @@
 - **Fix.** A request adds its cohorts to the running rebalance, or removes them, which aborts only their moves. A finished rebalance keeps its cohorts. A client whose cohorts the record lacks plans them, and fails if moves remain.
   A volume with held parity that should move is blocked, with the pause as its reason. Its moves do not enter the balance, so other volumes make them where they can.
 - **Tests.** `TestCohortsJoinAndLeaveARebalanceSeparately`, `TestStopOfOneCohortAbortsOnlyItsMoves`, and `TestRebalanceIsBlockedByVolumeOfPausedMerge`, which replaces a test that required the silent skip.
-- **Cost.** `--wait` also waits for the cohorts that have joined. If a rebalance finishes, another starts before the client's next poll, and later writes have made the nodes uneven, `--wait` fails. No format has changed.
+- **Cost.** `--wait` also waited for the cohorts that had joined, until F1401. If a rebalance finishes, another starts before the client's next poll, and later writes have made the nodes uneven, `--wait` fails. No format has changed.

@@ -11,7 +11,7 @@ import (
 	"restripe/internal/erasure"
 )
 
-// F801
+// F801, F1401
 func TestCohortsJoinAndLeaveARebalanceSeparately(t *testing.T) {
 	options := newClusterOptions(erasure.Nested, narrowProfile)
 	options.storageNodeCount, options.settings.VolumeSize = 21, rowSize
@@ -42,6 +42,7 @@ func TestCohortsJoinAndLeaveARebalanceSeparately(t *testing.T) {
 	require.NoError(t, c.admin.StartRebalance(c.ctx, onlyA))
 	require.NoError(t, c.admin.StartRebalance(c.ctx, onlyB))
 	requireRunning("a", "b")
+	require.NoError(t, c.admin.WaitForRebalance(c.ctx, onlyB, ignoreProgress), "only the moves of a remain")
 	require.NoError(t, c.admin.StopRebalance(c.ctx, onlyB))
 	requireRunning("a")
 	require.NoError(t, c.admin.StartRebalance(c.ctx, nil))

@@ -241,7 +241,8 @@ func describeDrain(
 		return "", nil
 	}
 	if blockage.AddObservation(total.ShardCount > 0 && usage.Drain.IsBlocked(), observedAt) > adminconn.BlockedTimeout {
-		return "", errors.New("the drain is blocked: " + describeRefusals(usage.Drain, "cannot move"))
+		return "", errors.New("the drain is blocked: " + describeRefusals(usage.Drain, "cannot move") +
+			describeAbsentTargets(selected.Map, usage.Drain))
 	}
 	pending = fmt.Sprintf("%s (%s) and %s remain",
 		english.Plural(total.ShardCount, "shard", ""), config.Size(total.StoredBytes), english.Plural(
@@ -249,7 +250,23 @@ func describeDrain(
 	if total.ShardCount == 0 {
 		return describe.JoinReasons(append([]string{pending}, listReplicaRefusals(selected.Map)...)), nil
 	}
-	return pending + "; " + describe.FormatBacklog(usage.Drain, "a move"), nil
+	return pending + "; " + describe.FormatBacklog(usage.Drain, "a move") +
+		describeAbsentTargets(selected.Map, usage.Drain), nil
+}
+
+// describeAbsentTargets returns a suffix that names the storage nodes that are down or lost, if a volume of backlog
+// waits. A placement omits those nodes, so its error names none.
+func describeAbsentTargets(clusterMap *cluster.Map, backlog reporting.Backlog) string {
+	var names []string
+	for _, node := range clusterMap.ListNodes(cluster.Node.IsPermanentStorage) {
+		if node.State != cluster.NodeUp {
+			names = append(names, node.Name)
+		}
+	}
+	if len(names) == 0 || backlog.BlockedCount == 0 && backlog.WaitReason == "" {
+		return ""
+	}
+	return "; down or lost: " + describe.JoinNames(names)
 }
 
 // DrainPlan is what a drain would move, and why it would be refused.

@@ -129,3 +129,21 @@ func TestWaitForDrainOutlastsABriefBlockage(t *testing.T) {
 	require.NoError(t, observeDrain(time.Minute, true))
 	require.ErrorContains(t, observeDrain(2*time.Minute, true), "the drain is blocked")
 }
+
+// F1407
+func TestWaitForDrainNamesTheNodesThatAreDownOrLost(t *testing.T) {
+	for _, state := range []cluster.NodeState{cluster.NodeDown, cluster.NodeLost} {
+		clusterMap := newDrainingMap("abcdefg").PreviewNodes([]topology.NodeID{2}, func(node *cluster.Node) {
+			node.Name, node.State, node.Roles = "absent", state, []config.Role{config.RoleStorage}
+		})
+		selected := selection{Map: clusterMap, nodes: []cluster.Node{clusterMap.Nodes[1]}}
+		usage := reporting.UsageReport{Nodes: map[topology.NodeID]reporting.NodeUsage{1: {ShardCount: 1}}}
+		usage.Drain.AddVolume(0, planner.Step{IsBlocked: true, Err: errkind.NoSpace.Errorf("too few other nodes")})
+		var blockage adminconn.BlockageTimer
+		pending, err := describeDrain(selected, usage, &blockage, time.Now())
+		require.NoError(t, err)
+		require.Contains(t, pending, "down or lost: absent")
+		_, err = describeDrain(selected, usage, &blockage, time.Now().Add(time.Minute))
+		require.ErrorContains(t, err, "down or lost: absent")
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"restripe/internal/admin/adminconn"
 	"restripe/internal/admin/describe"
@@ -16,6 +17,9 @@ import (
 	"restripe/internal/control/reporting"
 	"restripe/internal/metadata"
 )
+
+// planIdleFactor is the interval between the plans of a wait, in multiples of their duration. Each visits every volume.
+const planIdleFactor = 10
 
 // RebalanceReport holds the moves that would even out the nodes of some cohorts.
 type RebalanceReport struct {
@@ -85,6 +89,7 @@ func (client *Client) StopRebalance(ctx context.Context, cohorts []string) error
 // stopped or blocked.
 func (client *Client) WaitForRebalance(ctx context.Context, cohorts []string, onProgress func(pending string)) error {
 	var blockage adminconn.BlockageTimer
+	var nextPlanAt time.Time
 	return client.WaitUntil(ctx, func() (string, error) {
 		clusterMap, err := client.Cluster.SyncMap(ctx)
 		if err != nil {
@@ -107,12 +112,45 @@ func (client *Client) WaitForRebalance(ctx context.Context, cohorts []string, on
 			return "the moves are being planned", err
 		}
 		pending := describeRebalance(clusterMap, progress.Backlog)
-		if blockage.AddObservation(progress.Backlog.IsBlocked(), progress.ObservedAt) > adminconn.BlockedTimeout {
+		isBlocked := blockage.AddObservation(progress.Backlog.IsBlocked(), progress.ObservedAt) > adminconn.BlockedTimeout
+		if startedAt := time.Now(); isBlocked || startedAt.After(nextPlanAt) {
+			if isFinished, err := client.hasFinishedBeforeOtherCohorts(ctx, clusterMap, cohorts); isFinished || err != nil {
+				return "", err
+			}
+			nextPlanAt = time.Now().Add(planIdleFactor * time.Since(startedAt))
+		}
+		if isBlocked {
 			return "", errors.New("the rebalance is blocked: " + pending)
 		}
 		onProgress(pending)
 		return pending, nil
 	})
+}
+
+// hasFinishedBeforeOtherCohorts reports whether the running rebalance has other cohorts than cohorts, and awaits a node
+// or a move only in those.
+func (client *Client) hasFinishedBeforeOtherCohorts(
+	ctx context.Context, clusterMap *cluster.Map, cohorts []string,
+) (bool, error) {
+	isSelected := func(node cluster.Node) bool { return slices.Contains(cohorts, node.Cohort) }
+	hasOtherCohort := slices.ContainsFunc(slices.Collect(maps.Keys(clusterMap.CountCohortNodes())), func(cohort string) bool {
+		return clusterMap.Rebalance.HasCohort(cohort) && !slices.Contains(cohorts, cohort)
+	})
+	if !hasOtherCohort || slices.ContainsFunc(clusterMap.ListAwaitedNodes(), isSelected) {
+		return false, nil
+	}
+	plan, err := client.PlanRebalance(ctx, cohorts)
+	if err != nil || plan.Planned.VolumeCount > 0 {
+		return false, err
+	}
+	// The plan omits the moves that have begun, so they are counted after it. Moves covers all cohorts.
+	usage, err := reporting.CollectNodeUsage(ctx, client.Cluster, clusterMap)
+	if err != nil {
+		return false, err
+	}
+	return usage.Moves.VolumeCount == 0 || len(clusterMap.ListNodes(func(node cluster.Node) bool {
+		return isSelected(node) && usage.Nodes[node.ID].PlannedBytes != usage.Nodes[node.ID].StoredBytes
+	})) == 0, nil
 }
 
 // checkCohortsEven fails if moves remain in cohorts, which the latest rebalance lacks. The map does not record whether

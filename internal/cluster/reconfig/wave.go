@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"restripe/internal/base/errkind"
+	"restripe/internal/base/release"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/erasure"
@@ -27,7 +28,7 @@ func PlanWave(current *cluster.Map, request cluster.WaveRequest, now time.Time) 
 		return next, err
 	}
 	next.Wave = cluster.Wave{
-		ID: current.Wave.ID + 1, State: cluster.WaveRunning, StartedAt: now, Reencode: request.Reencode,
+		ID: current.Wave.ID + 1, State: cluster.WaveRunning, StartedAt: now,
 		Targets: map[string]erasure.Profile{}, Previous: map[string]erasure.Profile{}, OriginIDs: map[string]uint64{},
 	}
 	if current.Wave.IsActive() {
@@ -60,13 +61,35 @@ func PlanWave(current *cluster.Map, request cluster.WaveRequest, now time.Time) 
 	maps.DeleteFunc(next.UnfrozenNodes, func(_ topology.NodeID, cohort string) bool {
 		return slices.Contains(cohorts, cohort)
 	})
+	setReencodedCohorts(&next.Wave, func(cohort string) bool {
+		if slices.Contains(cohorts, cohort) {
+			return request.Reencode
+		}
+		return current.Wave.ReencodesCohort(cohort)
+	})
+	if len(next.Wave.ReencodeExceptions) > 0 && current.FormatVersion < release.Level5 {
+		return current.Config, errkind.Conflict.Errorf("below format level %d, all cohorts of the active wave %d need "+
+			"the same value of --reencode", release.Level5, current.Wave.ID)
+	}
 	isCovered := maps.Equal(next.Wave.Targets, current.Wave.Targets) && maps.Equal(next.Policies, current.Policies)
-	if current.Wave.IsActive() && isCovered && request.Reencode == current.Wave.Reencode {
+	hasSameMethod := !slices.ContainsFunc(cohorts, func(cohort string) bool {
+		return current.Wave.ReencodesCohort(cohort) != request.Reencode
+	})
+	if current.Wave.IsActive() && isCovered && hasSameMethod {
 		next.Wave.ID, next.Wave.StartedAt, next.Wave.JoinCount = current.Wave.ID, current.Wave.StartedAt,
 			current.Wave.JoinCount+1
 	}
 	setPause(&next, planPause(current, request.Cohorts, false))
 	return next, nil
+}
+
+// setReencodedCohorts sets Reencode and ReencodeExceptions of a new wave from isReencoded.
+func setReencodedCohorts(wave *cluster.Wave, isReencoded func(cohort string) bool) {
+	exceptions := slices.DeleteFunc(slices.Sorted(maps.Keys(wave.Targets)), isReencoded)
+	wave.Reencode = len(exceptions) < len(wave.Targets)
+	if wave.Reencode && len(exceptions) > 0 {
+		wave.ReencodeExceptions = exceptions
+	}
 }
 
 func validateWave(current *cluster.Map, request cluster.WaveRequest) error {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/base/errkind"
+	"restripe/internal/base/release"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
@@ -52,6 +53,38 @@ func TestRepeatedRequestResumesTheActiveWave(t *testing.T) {
 
 	require.NoError(t, SetWaveState(clusterMap, cluster.WaveFinished))
 	require.Equal(t, first.ID+1, startWave(t, clusterMap, wideProfile).ID)
+}
+
+// F1400
+func TestReencodeAppliesOnlyToTheCohortsOfItsRequest(t *testing.T) {
+	for _, isFirstReencoded := range []bool{false, true} {
+		clusterMap := newTestMap(30)
+		requestWave := func(cohort string, isReencoded bool) (err error) {
+			clusterMap.Config, err = PlanWave(clusterMap,
+				cluster.WaveRequest{Profile: wideProfile, Cohorts: []string{cohort}, Reencode: isReencoded}, time.Now())
+			return err
+		}
+		requireReencoded := func(isOldExpected, isYoungExpected bool) {
+			for id, isExpected := range map[topology.NodeID]bool{1: isOldExpected, 2: isYoungExpected} {
+				volume := &volumemeta.Volume{Shards: []volumemeta.Shard{{Node: id}}}
+				require.Equal(t, isExpected, clusterMap.ShouldReencode(volume), "node %d", id)
+			}
+		}
+		require.NoError(t, requestWave("old", isFirstReencoded))
+		require.ErrorIs(t, requestWave("young", !isFirstReencoded), errkind.Conflict, "below level 5")
+		requireReencoded(isFirstReencoded, false)
+
+		clusterMap.FormatVersion = release.Level5
+		require.NoError(t, requestWave("young", !isFirstReencoded))
+		waveID := clusterMap.Wave.ID
+		require.NoError(t, requestWave("old", isFirstReencoded))
+		require.Equal(t, waveID, clusterMap.Wave.ID, "a repeated request joins the wave")
+		requireReencoded(isFirstReencoded, !isFirstReencoded)
+
+		require.NoError(t, requestWave("young", isFirstReencoded))
+		require.Equal(t, waveID+1, clusterMap.Wave.ID)
+		requireReencoded(isFirstReencoded, isFirstReencoded)
+	}
 }
 
 func TestNewWaveTakesOverUnfinishedCohorts(t *testing.T) {

@@ -46,7 +46,8 @@ func (converter *Converter) listMovableVolumes(
 ) (entries []*volumeindex.Entry, movingCount int, err error) {
 	err = converter.Index.VisitVolumes(ctx, mapVersion,
 		func(entry *volumeindex.Entry, environment planner.Environment) {
-			if rebalance := environment.Map.Rebalance; entry.State.Operation.IsMove() {
+			rebalance, operation := environment.Map.Rebalance, entry.State.Operation
+			if operation.IsMove() && !planner.IsRebalanceMoveStopped(environment.Map, operation) {
 				movingCount++
 			} else if !rebalance.IsRunning() || entry.State.CreatedAt.Before(rebalance.StartedAt) {
 				entries = append(entries, new(*entry))

@@ -1,54 +1,49 @@
 package converter
 
 import (
-	"maps"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/base/codec"
+	"restripe/internal/base/qos"
 	"restripe/internal/base/topology"
+	"restripe/internal/cluster"
+	"restripe/internal/control/controltest"
 	"restripe/internal/control/planner"
 	"restripe/internal/control/reporting"
+	"restripe/internal/metadata/volumemeta"
+	"restripe/internal/tablet"
 )
 
-func benchmarkMessage[Message any](b *testing.B, name string, message Message) {
-	b.Run(name, func(b *testing.B) {
-		for b.Loop() {
-			_, err := codec.Decode[Message](codec.Encode(message))
-			require.NoError(b, err)
-		}
-		b.ReportMetric(float64(len(codec.Encode(message))), "B/message")
-	})
-}
+// F1402
+func TestPlanOmitsOnlyTheMovesOfARunningRebalance(t *testing.T) {
+	states, environment := controltest.NewVolumes(2*controltest.RackCount*controltest.CohortCount, 1)
+	state, nodes := states[0], environment.Map.ListNodes(cluster.Node.IsUpStorage)
+	source, pending := state.Shards[0], state.Shards[0]
+	pending.Number = state.ShardCount
+	pending.Node = (source.Node+controltest.RackCount*controltest.CohortCount-1)%topology.NodeID(len(nodes)) + 1
+	state.ShardCount++
+	state.Operation = &volumemeta.Operation{
+		Class: qos.ClassRepair, Profile: state.Profile, Move: volumemeta.RebalanceMove, Pending: []volumemeta.Shard{pending},
+	}
+	root := &controltest.StubRoot{}
+	term, _ := controltest.StartConfirmedTerm(t, root)
+	require.NoError(t, tablet.UpdateLocally(t.Context(), term.Leader, "", func(transaction *tablet.Transaction) error {
+		_, err := volumemeta.CreateVolume(transaction, 1, 0, new(state.CloneVolume()), 1)
+		return err
+	}))
+	converter, config := newTestConverter(t, term), environment.Map.Config
+	for index, cohort := range []string{environment.Map.Nodes[pending.Node].Cohort, "other"} {
+		version, isStopped := uint64(index+1), cohort == "other"
+		config.Rebalance = cluster.Rebalance{StartedAt: environment.Now.AddDate(1, 0, 0), Cohorts: []string{cohort}}
+		root.Delta.Store(&cluster.Delta{Version: version, Nodes: nodes, Config: new(config)})
+		entries, _, err := converter.listMovableVolumes(t.Context(), version)
+		require.NoError(t, err)
+		require.Equal(t, isStopped, len(entries) == 1)
 
-// BenchmarkRebalancePass measures one tablet's part of a pass, with 4,000 nodes and 1,000 volumes.
-func BenchmarkRebalancePass(b *testing.B) {
-	const nodeBytes = 20e12
-	index := newTestView(4000, 1000)
-	balance, usage := planner.Balance{}, reporting.UsageReport{Nodes: map[topology.NodeID]reporting.NodeUsage{}}
-	// Real node IDs are random, so they take 8 bytes.
-	sentBalance := planner.Balance{}
-	for id := range index.Environment.Map.Nodes {
-		balance[id] = planner.NodeLoad{StoredBytes: nodeBytes + int64(id) - 2000, TargetBytes: nodeBytes}
-		sentBalance[^id] = balance[id]
-	}
-	for _, entry := range index.Entries {
-		usage.AddVolume(index.Environment.Map, &entry.State, entry.Step)
-	}
-	benchmarkMessage(b, "loads", RebalanceRequest{Balance: sentBalance})
-	benchmarkMessage(b, "usage", usage)
-	for name, isShared := range map[string]bool{"plan-750-even-volumes": false, "plan-250-shared-volumes": true} {
-		b.Run(name, func(b *testing.B) {
-			for b.Loop() {
-				rebalancer := planner.NewRebalancer(index.Environment, maps.Clone(balance))
-				for _, entry := range index.Entries {
-					_, spansCohorts := planner.GetPrimaryCohort(index.Environment.Map, &entry.State.Volume)
-					if spansCohorts == isShared {
-						rebalancer.PlanMove(entry.State)
-					}
-				}
-			}
-		})
+		usage := reporting.UsageReport{Nodes: map[topology.NodeID]reporting.NodeUsage{}}
+		usage.AddVolume(term.Cluster.GetMap(), &state, planner.Step{})
+		require.Equal(t, isStopped, usage.Nodes[source.Node].PlannedBytes > 0)
+		require.Equal(t, isStopped, usage.Nodes[pending.Node].PlannedBytes == 0)
 	}
 }

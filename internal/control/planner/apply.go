@@ -52,6 +52,7 @@ func commitOperation(volume *volumemeta.Volume) *volumemeta.Volume {
 			})
 		}
 	}
+	resolveReplacements(&next)
 	for index := range operation.Pending {
 		operation.Pending[index].Replacement, operation.Pending[index].HasMissedScrub = 0, false
 	}

@@ -11,9 +11,8 @@ import (
 )
 
 func beginOperation(view *volumeView, class qos.Class, profile erasure.Profile, slots []placement.Node) Step {
-	_, isInWave := view.Map.GetWaveProfile(&view.Volume)
 	return recordOperation(view, &volumemeta.Operation{Class: class, Profile: profile,
-		Reencode: class == qos.ClassConversion && view.Map.Wave.Reencode && view.Map.Wave.IsActive() && isInWave}, slots)
+		Reencode: class == qos.ClassConversion && view.Map.ShouldReencode(&view.Volume)}, slots)
 }
 
 // recordOperation records the intent to store the operation's profile on slots. It keeps the shards that already fit,
@@ -40,6 +39,7 @@ func recordOperation(
 		return Step{}
 	}
 	operation.IsBuilt, next.Operation = len(operation.Pending) == 0, operation
+	resolveReplacements(&next)
 	if class == qos.ClassConversion {
 		resumeConversion(&next)
 	} else {

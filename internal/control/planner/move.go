@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"restripe/internal/base/qos"
+	"restripe/internal/cluster"
 	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/placement"
 	"restripe/internal/shard"
@@ -33,12 +34,25 @@ func decideDrain(view *volumeView) Step {
 	if len(vacated) == 0 {
 		return Step{}
 	}
+	if reserved := view.listAddedSlotNodes(); len(reserved) > 0 {
+		nodes := &placer{volumeView: view, excludedNodes: reserved}
+		nodes.requiredCohort, _ = GetPrimaryCohort(view.Map, &view.Volume)
+		if step := planDrainMove(nodes, vacated); step.Action == Begin {
+			return step
+		}
+	}
+	return planDrainMove(newPlacer(view), vacated)
+}
+
+// planDrainMove moves the vacated slots to the nodes that offered selects.
+func planDrainMove(offered *placer, vacated []int) Step {
+	view := offered.volumeView
 	// The conversion class has no access to the space that is reserved for repair.
-	slots, err := newPlacer(view).replaceSlots(qos.ClassConversion, view.Profile, vacated)
+	slots, err := offered.replaceSlots(qos.ClassConversion, view.Profile, vacated)
 	if err != nil {
 		return newWait(view.newPlacementError("too few other nodes with free space: %w", err))
 	}
-	preferred := newPlacer(view).preferOriginalDomains(qos.ClassConversion, vacated, slots)
+	preferred := offered.preferOriginalDomains(qos.ClassConversion, vacated, slots)
 	if !slices.Equal(preferred, slots) {
 		if step := beginDrain(view, preferred); step.Action == Begin {
 			return step
@@ -51,7 +65,7 @@ func decideDrain(view *volumeView) Step {
 	}
 	// A parity slot needs a node without a data slot. If that node's rack or host has ParityCount chunks of a stripe,
 	// data slots must leave it.
-	return newPlacer(view).retryForDataSlots(view.Profile, func(nodes *placer) Step {
+	return offered.retryForDataSlots(view.Profile, func(nodes *placer) Step {
 		relocated, isBetter := placement.Relocate(nodes.newPlacementRequest(qos.ClassConversion, view.Profile, slots))
 		if !isBetter {
 			return step
@@ -81,11 +95,20 @@ func beginMove(view *volumeView, purpose volumemeta.MovePurpose, slots []placeme
 	return step
 }
 
+// IsRebalanceMoveStopped reports whether operation, which may be nil, is a move of a rebalance that no longer runs in
+// the cohorts of its targets. Its abort is due, so a plan must not count its bytes as moved.
+func IsRebalanceMoveStopped(clusterMap *cluster.Map, operation *volumemeta.Operation) bool {
+	if operation == nil || operation.Move != volumemeta.RebalanceMove {
+		return false
+	}
+	return !clusterMap.Rebalance.IsRunning() || slices.ContainsFunc(operation.Pending, func(entry volumemeta.Shard) bool {
+		return !clusterMap.Rebalance.HasCohort(clusterMap.Nodes[entry.Node].Cohort)
+	})
+}
+
 // isMoveObsolete is true once the request for a move is withdrawn, or one of its targets has left service.
 func isMoveObsolete(view *volumeView, operation *volumemeta.Operation) bool {
-	isRequested := view.Map.Rebalance.IsRunning() && !slices.ContainsFunc(operation.Pending, func(entry volumemeta.Shard) bool {
-		return !view.Map.Rebalance.HasCohort(view.Map.Nodes[entry.Node].Cohort)
-	})
+	isRequested := !IsRebalanceMoveStopped(view.Map, operation)
 	if operation.Move == volumemeta.DrainMove {
 		isRequested = slices.ContainsFunc(view.Shards, func(entry volumemeta.Shard) bool {
 			return view.isDraining(entry) && !slices.Contains(operation.Kept, entry.Number)
@@ -96,8 +119,7 @@ func isMoveObsolete(view *volumeView, operation *volumemeta.Operation) bool {
 	return !isRequested || slices.ContainsFunc(operation.Pending, view.isOutOfService)
 }
 
-// isPreempted reports whether a conversion or a move must make way for a repair, or a paused conversion for a drain.
+// isPreempted reports whether a conversion or a move must make way for a repair.
 func isPreempted(view *volumeView, operation *volumemeta.Operation) bool {
-	return !operation.IsRepair() && decideRepair(view).Action != Wait ||
-		view.isPaused(operation) && decideDrain(view).Action != Wait
+	return !operation.IsRepair() && decideRepair(view).Action != Wait
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"restripe/internal/base/qos"
+	"restripe/internal/base/release"
 	"restripe/internal/base/topology"
 	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/placement"
@@ -98,19 +99,46 @@ func abortOperation(view *volumeView, maySuspend bool) volumemeta.Volume {
 	return next
 }
 
-// decideDiscard drops a suspended conversion that will not be resumed.
+// decideDiscard drops the replacements that an aborted move has left in a suspended conversion, and then that
+// conversion if it will not be resumed.
 func decideDiscard(view *volumeView) Step {
-	if view.Suspended == nil || !shouldAbortOperation(view, view.Suspended) {
+	if view.Suspended == nil {
 		return Step{}
 	}
 	next := view.CloneVolume()
-	next.Suspended = nil
+	resolveReplacements(&next)
+	if len(next.Suspended.Pending) == len(view.Suspended.Pending) {
+		if !shouldAbortOperation(view, view.Suspended) {
+			return Step{}
+		}
+		next.Suspended = nil
+	}
 	return Step{Action: Abort, Next: &next}
+}
+
+// resolveReplacements leaves the suspended conversion one target for each role. A built replacement takes the index
+// of its original, and an unbuilt one is dropped.
+func resolveReplacements(next *volumemeta.Volume) {
+	if next.Suspended == nil {
+		return
+	}
+	var targets []volumemeta.Shard
+	for _, entry := range next.Suspended.Pending {
+		index := slices.IndexFunc(targets, func(original volumemeta.Shard) bool { return original.Role == entry.Role })
+		if index < 0 {
+			targets = append(targets, entry)
+		} else if entry.Replacement == volumemeta.BuiltReplacement {
+			targets[index] = entry
+		}
+	}
+	next.Suspended.Pending = targets
 }
 
 // replaceLostTargets follows the beginning of any other operation than a conversion. It moves each target of the
 // suspended conversion that is lost, or whose slot moves, to the new node of its slot. The operation builds that target
 // too, so what the conversion has built on the other nodes stays valid. A repair reads its inputs in any case.
+// At release.Level5, a target that is not lost stays listed before its replacement until the operation ends, because
+// that may be aborted; see resolveReplacements.
 func replaceLostTargets(view *volumeView, next *volumemeta.Volume, slots []placement.Node) {
 	if next.Suspended == nil {
 		return
@@ -119,8 +147,9 @@ func replaceLostTargets(view *volumeView, next *volumemeta.Volume, slots []place
 	for index, entry := range next.Suspended.Pending {
 		slot := view.Code.GetSlot(entry.Role)
 		isMoved := slot < min(len(slots), len(nodes)) && nodes[slot] == entry.Node && slots[slot].ID != uint64(entry.Node)
-		if entry.Replacement != volumemeta.UnbuiltReplacement && !isMoved &&
-			!view.Map.Nodes[entry.Node].GetShardState().NeedsRebuild() {
+		hasProgress := entry.Replacement != volumemeta.UnbuiltReplacement &&
+			!view.Map.Nodes[entry.Node].GetShardState().NeedsRebuild()
+		if hasProgress && !isMoved {
 			continue
 		}
 		if next.Operation.Profile != view.Profile || slot >= len(slots) {
@@ -136,8 +165,13 @@ func replaceLostTargets(view *volumeView, next *volumemeta.Volume, slots []place
 			return
 		}
 		next.Suspended.BuildNumber = next.Suspended.GetBuildNumber()
-		next.Suspended.Pending[index] = newPendingShard(view, next, entry.Role, node)
-		next.Suspended.Pending[index].Replacement = volumemeta.UnbuiltReplacement
+		replacement := newPendingShard(view, next, entry.Role, node)
+		replacement.Replacement = volumemeta.UnbuiltReplacement
+		if hasProgress && view.Map.FormatVersion >= release.Level5 {
+			next.Suspended.Pending = append(next.Suspended.Pending, replacement)
+		} else {
+			next.Suspended.Pending[index] = replacement
+		}
 	}
 }
 

@@ -9,10 +9,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/base/release"
 	"restripe/internal/cluster"
 	"restripe/internal/control/planner"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata/volumemeta"
+	"restripe/internal/shard"
 )
 
 func TestRebalanceIsBlockedByVolumeOfPausedMerge(t *testing.T) {
@@ -97,6 +99,107 @@ func TestDrainOfAParityNodeKeepsTheProgressOfAHeldSplit(t *testing.T) {
 		require.Equal(t, builtSpans, m.record.Operation.ListBuiltSpans())
 		m.checkConvergence(narrowProfile)
 	}
+}
+
+// newHeldConversionModel returns a volume whose conversion has built one batch, and those spans.
+func newHeldConversionModel(t *testing.T, options modelOptions, target erasure.Profile) (*model, shard.Ranges) {
+	m := newModel(t, options)
+	m.changeConfig(func(next *cluster.Config) {
+		next.FormatVersion, next.Settings.Code.ParitySlots = release.Level5, target.ParityCount
+	})
+	m.convertTo(target)
+	m.runThrough(planner.Build)
+	builtSpans := m.record.Operation.ListBuiltSpans()
+	require.NotEmpty(t, builtSpans)
+	m.setWindowClosed(true)
+	return m, builtSpans
+}
+
+func (m *model) checkConversionResumes(target erasure.Profile, builtSpans shard.Ranges) {
+	m.t.Helper()
+	m.setWindowClosed(false)
+	m.runThrough(planner.Begin)
+	require.Equal(m.t, builtSpans, m.record.Operation.ListBuiltSpans())
+	m.checkConvergence(target)
+}
+
+// F1403
+func TestEveryEndOfAMoveKeepsTheProgressOfAHeldSplit(t *testing.T) {
+	cancelDrain := func(_ *model, drained *modelNode) { drained.intent = cluster.NodeIntent{} }
+	for name, endMove := range map[string]func(*model, *modelNode){
+		"commit":           func(*model, *modelNode) {},
+		"cancellation":     cancelDrain,
+		"loss of the node": (*model).crashNode,
+		"failed build":     func(m *model, drained *modelNode) { m.record.Operation = nil; cancelDrain(m, drained) },
+	} {
+		for _, basis := range allBases {
+			t.Run(fmt.Sprint(name, "/", basis), func(t *testing.T) {
+				m, builtSpans := newHeldConversionModel(t,
+					modelOptions{basis: basis, profile: wideProfile, nodeCount: 18, rackCount: 6}, narrowProfile)
+				targetCount, drained := len(m.record.Operation.Pending), m.getSlotNode(dataSlotCount)
+				drained.intent = drainIntent
+				m.syncMaps(cluster.NodeDown)
+				m.runThrough(planner.Build)
+				require.True(t, m.record.Operation.IsMove())
+				endMove(m, drained)
+				m.syncMaps(cluster.NodeLost)
+				m.requireWait("the conversion window is closed", false)
+				require.Len(t, m.record.Suspended.Pending, targetCount)
+				m.checkConversionResumes(narrowProfile, builtSpans)
+			})
+		}
+	}
+}
+
+// F1404: one node without a slot is the target of the fourth parity. With 16 nodes, the drain has no other.
+func TestDrainAvoidsTheTargetOfAHeldConversion(t *testing.T) {
+	for slot := range wideProfile.GetWidth() {
+		for _, nodeCount := range []int{16, 17} {
+			m, builtSpans := newHeldConversionModel(t, modelOptions{
+				basis: erasure.Nested, profile: wideProfile, nodeCount: nodeCount, rackCount: nodeCount,
+			}, newProfile(12, 4))
+			drained := m.getSlotNode(slot)
+			drained.intent = drainIntent
+			m.syncMaps(cluster.NodeDown)
+			m.runUntil(planner.Wait)
+			m.requireNoShardOn(drained)
+			if nodeCount == 17 {
+				m.checkConversionResumes(newProfile(12, 4), builtSpans)
+			}
+		}
+	}
+}
+
+// F1404
+func TestRebalanceAvoidsTheTargetOfAHeldConversion(t *testing.T) {
+	m, _ := newHeldConversionModel(t,
+		modelOptions{basis: erasure.Nested, profile: wideProfile, nodeCount: 17, rackCount: 17}, newProfile(12, 4))
+	balance := planner.Balance{}
+	for _, node := range m.nodes {
+		balance[node.ID] = planner.NodeLoad{TargetBytes: 1 << 29}
+	}
+	for _, id := range m.record.ListSlotNodes() {
+		balance[id] = planner.NodeLoad{StoredBytes: 1 << 30, TargetBytes: 1 << 29}
+	}
+	step, _ := planner.NewRebalancer(m.getEnvironment(), balance).PlanMove(m.readVolumeState())
+	require.Equal(t, planner.Begin, step.Action, step.Err)
+	for _, entry := range step.Next.Operation.Pending {
+		require.NotEqual(t, m.record.Operation.Pending[0].Node, entry.Node)
+	}
+}
+
+// F1405
+func TestOnlyARepairCancelsTheRunningBatchesOfAHeldSplit(t *testing.T) {
+	m, _ := newHeldConversionModel(t,
+		modelOptions{basis: erasure.Nested, profile: wideProfile, nodeCount: 18, rackCount: 6}, narrowProfile)
+	m.getSlotNode(dataSlotCount).intent = drainIntent
+	m.syncMaps(cluster.NodeDown)
+	require.Equal(t, planner.Abort, m.decideStep().Action)
+	require.True(t, m.decideStep().NeedsStoppedJobs)
+	m.crashNode(m.getSlotNode(0))
+	m.syncMaps(cluster.NodeLost)
+	require.Equal(t, planner.Abort, m.decideStep().Action)
+	require.False(t, m.decideStep().NeedsStoppedJobs)
 }
 
 // F827

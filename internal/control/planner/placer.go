@@ -24,6 +24,8 @@ type placer struct {
 	placedSlotBytes int64
 	// requiredCohort, unless empty, is the only cohort whose nodes are offered.
 	requiredCohort string
+	// excludedNodes are not offered.
+	excludedNodes []topology.NodeID
 }
 
 // newPlacer returns a placer without options.
@@ -69,6 +71,7 @@ func (p *placer) newCandidateFilter(class qos.Class, profile erasure.Profile) fu
 		switch node := p.Map.Nodes[id]; {
 		case !p.IsSealed && !p.Map.HasCapacityForRow(node, profile, shard.ClientUse),
 			p.requiredCohort != "" && node.Cohort != p.requiredCohort,
+			slices.Contains(p.excludedNodes, id),
 			p.isPlacingConversion && p.overridesConversion(id, profile):
 			return false
 		default:

@@ -220,6 +220,7 @@ func (rebalancer *Rebalancer) selectTarget(
 	// its own, they refuse its whole rack.
 	var refusedRacks []string
 	var refusedHosts []*placement.Node
+	reserved := view.listAddedSlotNodes()
 	for _, target := range rebalancer.targets[slots[slot].Cohort] {
 		isOnHost := func(other placement.Node) bool { return other.Rack == target.Rack && other.Host == target.Host }
 		if slices.Contains(refusedRacks, target.Rack) ||
@@ -231,7 +232,8 @@ func (rebalancer *Rebalancer) selectTarget(
 		if surplus >= 0 || source.getSurplus()-surplus <= max(byteCount, source.TargetBytes/balanceToleranceDivisor) {
 			break
 		}
-		hasSlot := slices.ContainsFunc(slots, func(other placement.Node) bool { return other.ID == uint64(id) })
+		hasSlot := slices.Contains(reserved, id) ||
+			slices.ContainsFunc(slots, func(other placement.Node) bool { return other.ID == uint64(id) })
 		if hasSlot || !view.Map.Nodes[id].IsInService() || view.getFreeBytes(id, qos.ClassConversion) < byteCount {
 			continue
 		}

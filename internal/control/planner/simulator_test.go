@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/base/release"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/control/planner"
@@ -49,6 +50,8 @@ type simulationOptions struct {
 	hasOtherCohort bool
 	// hasSilentDamage adds verified waves, and more corruption of whole shards and of single rows.
 	hasSilentDamage bool
+	// isAtLevel5 activates release.Level5.
+	isAtLevel5 bool
 }
 
 func TestSimulation(t *testing.T) {
@@ -64,6 +67,13 @@ func TestSimulationWithMoves(t *testing.T) {
 	}
 	runSimulations(t, simulationOptions{hasMoves: true}, "move begin", "move build", "move commit", "rebalance",
 		"drained node")
+}
+
+func TestSimulationWithMovesAtLevel5(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
+	runSimulations(t, simulationOptions{hasMoves: true, isAtLevel5: true}, "move commit", "rebalance")
 }
 
 func TestSimulationWithCohorts(t *testing.T) {
@@ -83,6 +93,9 @@ func runSimulations(t *testing.T, options simulationOptions, expectedEvents ...s
 	}, expectedEvents...)
 	runSeeds(t, expectedEvents, func(t *testing.T, seed uint64) map[string]int {
 		s := newSimulator(t, seed)
+		if options.isAtLevel5 {
+			s.changeConfig(func(next *cluster.Config) { next.FormatVersion = release.Level5 })
+		}
 		if s.simulationOptions = options; options.hasOtherCohort {
 			s.addOtherCohortNodes(pickElement(s.random, []int{5, 16, 20}), 8)
 		}

@@ -119,6 +119,22 @@ func (view *volumeView) assignSlots(slots []placement.Node, shards []volumemeta.
 	return slots
 }
 
+// listAddedSlotNodes returns the nodes on which the volume's conversion builds a shard, and that have no slot yet. The
+// conversion loses its progress if a move gives one of them another slot.
+func (view *volumeView) listAddedSlotNodes() (ids []topology.NodeID) {
+	conversion := view.GetConversion()
+	if conversion == nil {
+		return nil
+	}
+	slotNodes := view.ListSlotNodes()
+	for _, entry := range conversion.Pending {
+		if !slices.Contains(slotNodes, entry.Node) {
+			ids = append(ids, entry.Node)
+		}
+	}
+	return ids
+}
+
 // listSlotIndexes returns the slots that have a current shard for which isSelected holds.
 func (view *volumeView) listSlotIndexes(isSelected func(volumemeta.Shard) bool) (indexes []int) {
 	for _, entry := range view.Shards {

@@ -44,7 +44,7 @@ func (demands LinkDemands) AddVolume(
 		}
 	}
 	target := clusterMap.GetTargetProfile(&state.Volume)
-	for node, change := range planner.ListSpaceChanges(state, target, clusterMap.Wave.Reencode) {
+	for node, change := range planner.ListSpaceChanges(state, target, clusterMap.ShouldReencode(&state.Volume)) {
 		demands.addDemand(node, LinkDemand{ReceivedBytes: change.WrittenBytes})
 	}
 }

@@ -50,7 +50,7 @@ func (report *UsageReport) AddVolume(clusterMap *cluster.Map, state *volumemeta.
 		if index < len(state.Shards) {
 			usage.StoredBytes = byteCount
 		}
-		if operation == nil {
+		if operation == nil || planner.IsRebalanceMoveStopped(clusterMap, operation) {
 			usage.PlannedBytes = usage.StoredBytes
 		} else if slices.Contains(operation.Kept, listed.Number) || slices.Contains(operation.Pending, listed) {
 			usage.PlannedBytes = byteCount

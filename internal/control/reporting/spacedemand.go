@@ -68,7 +68,7 @@ func (demands SpaceDemands) AddVolume(clusterMap *cluster.Map, state *volumemeta
 	if target == state.Profile || state.Operation != nil && state.Operation.Profile == target {
 		return
 	}
-	for node, change := range planner.ListSpaceChanges(state, target, clusterMap.Wave.Reencode) {
+	for node, change := range planner.ListSpaceChanges(state, target, clusterMap.ShouldReencode(&state.Volume)) {
 		demands.addDemand(node, newSpaceDemand(change))
 	}
 }

@@ -64,7 +64,8 @@ func (kind Kind) getEqualLimit(clusterMap *cluster.Map) int {
 }
 
 // countNodes returns the number of nodes that determines the workers of kind. A wave builds only on its own cohorts,
-// where further workers would each hold a volume in conversion for longer, and end none sooner.
+// where further workers would each hold a volume in conversion for longer, and end none sooner. The splits that a
+// drain needs also run outside the wave, and during a pause.
 func (kind Kind) countNodes(clusterMap *cluster.Map) int {
 	nodeCount := len(clusterMap.Nodes)
 	if kind != Kind(qos.ClassConversion) || !clusterMap.Wave.IsActive() {
@@ -72,7 +73,8 @@ func (kind Kind) countNodes(clusterMap *cluster.Map) int {
 	}
 	type key struct{}
 	for cohort, size := range cluster.DeriveFromMembership(clusterMap, key{}, clusterMap.CountCohortNodes) {
-		if !clusterMap.Wave.HasActiveCohort(cohort) || clusterMap.IsCohortPaused(cohort) {
+		isConverting := clusterMap.Wave.HasActiveCohort(cohort) && !clusterMap.IsCohortPaused(cohort)
+		if !isConverting && !clusterMap.MaySplitForDrain(cohort) {
 			nodeCount -= size
 		}
 	}

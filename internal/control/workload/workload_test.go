@@ -74,6 +74,18 @@ func TestWaveHasWorkersForItsOwnCohorts(t *testing.T) {
 	require.Equal(t, []int{132, 60, 60}, getLimits(), "with 5% of the backlog")
 }
 
+// F1406
+func TestPausedWaveLeavesWorkersForTheSplitsOfADrain(t *testing.T) {
+	// Without one of 5 racks, no stripe of 12+3 survives the loss of a rack.
+	for rackCount, expectedLimit := range map[int]int{5: 64, 6: 4} {
+		clusterMap := controltest.NewRackMap(12, slices.Repeat([]int{12}, rackCount)...)
+		clusterMap.Settings.TabletCount, clusterMap.Wave.State = 1, cluster.WavePaused
+		require.Equal(t, 4, GetEqualWorkerLimit(clusterMap, qos.ClassConversion))
+		clusterMap = controltest.ChangeRack(clusterMap, 0, cluster.NewDrainChange(false))
+		require.Equal(t, expectedLimit, GetEqualWorkerLimit(clusterMap, qos.ClassConversion), "%d racks", rackCount)
+	}
+}
+
 func TestWorkersFollowTheBacklogs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const kind = Kind(qos.ClassConversion)

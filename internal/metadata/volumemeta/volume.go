@@ -96,11 +96,11 @@ type Shard struct {
 	TrimmedEpoch uint64 `cbor:"12,keyasint,omitempty"`
 }
 
-// Replacement is the state of a pending shard of a conversion that replaces a target on a lost node. The repair that
-// has suspended the conversion builds all of its rows, so the conversion's progress does not apply to it.
+// Replacement is the state of a pending shard of a conversion that replaces a target that is lost or moves. The
+// operation that has suspended the conversion builds all of its rows, so the conversion's progress does not apply to it.
 type Replacement uint8
 
-// A replacement is built once that repair has committed.
+// A replacement is built once that operation has committed.
 const (
 	UnbuiltReplacement Replacement = iota + 1
 	BuiltReplacement
