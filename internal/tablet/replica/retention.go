@@ -49,6 +49,14 @@ func (r *Replica) tickRetention() {
 	}
 }
 
+// expireRefusedEntry makes Raft send a snapshot to a follower that has discarded its data, which it does only if the log
+// lacks the follower's next entry, at index. The leader whose snapshot caused that discard had expired the entry too.
+func (r *Replica) expireRefusedEntry(index uint64) {
+	if r.role == raft.StateLeader && r.storage.Truncated.Index < index && index <= r.storage.Applied {
+		r.storage.truncateLog(index)
+	}
+}
+
 func (r *Replica) proposeHorizon(horizon uint64) {
 	if r.isLeading() && (kv.View{Source: r.options.Store, Prefix: r.GetDataPrefix()}).HasOutcomesBelow(horizon) {
 		r.Propose(&kv.Command{Horizon: horizon}, func(kv.Result) {})

@@ -4,6 +4,8 @@ import (
 	"math"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"restripe/internal/base/topology"
 )
 
 // An exhausted disk takes exhaustedBytesPerTick of each tablet, which leaves the host time to reclaim space. The pause
@@ -47,8 +49,12 @@ type refusedAppend struct{ commitIndex, tick uint64 }
 func (r *Replica) admitAppend(message *raftpb.Message) bool {
 	entries, byteCount := message.GetEntries(), 0
 	if len(entries) > 0 && r.storage.hasDiscardedData() {
-		// Raft rejects entries that do not continue the log, from which a new leader learns that it must send a snapshot.
-		return !r.storage.containsEntry(EntryID{Term: message.GetLogTerm(), Index: message.GetIndex()})
+		// Raft rejects entries that do not continue the log, from which a new leader learns where the log ends.
+		if !r.storage.containsEntry(EntryID{Term: message.GetLogTerm(), Index: message.GetIndex()}) {
+			return true
+		}
+		r.sendMessage(topology.NodeID(message.GetFrom()), Message{RefusedIndex: entries[0].GetIndex()})
+		return false
 	}
 	for _, entry := range entries {
 		if entry.GetType() == raftpb.EntryNormal {
