@@ -2,9 +2,11 @@ package test
 
 import (
 	"crypto/tls"
+	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 	"testing/synctest"
 
@@ -115,21 +117,45 @@ func requireRoleCheck(t *testing.T, isAllowed bool, err error) {
 }
 
 func TestStatusReportsExpiredCertificate(t *testing.T) {
-	var expiredPEM []byte
+	var expiredIssuerPEM, expiredPEM []byte
 	// The clock of synctest starts in the year 2000.
 	synctest.Test(t, func(t *testing.T) {
 		var err error
-		_, expiredPEM, err = certificate.GenerateForLoopback()
+		expiredIssuerPEM, expiredPEM, err = certificate.GenerateForLoopback()
 		require.NoError(t, err)
 	})
 	cluster := startCluster(t, "--nodes", "9", "--gateways", "1", "--tablets", "1", "--tls")
 	process := cluster.startDashboard()
 	process.waitForMetrics("/metrics", "restripe_invalid_certificates 0\n")
-	require.NoError(t, cluster.openProcessControl().KillNodes("n00"))
-	require.NoError(t, os.WriteFile(filepath.Join(cluster.directory, "tls", "gateway.pem"), expiredPEM, 0o600))
-	cluster.restartNodes([]string{"n00"})
+	chainPath := filepath.Join(cluster.directory, "tls", "gateway.pem")
+	replaceChain := func(chainPEM []byte) {
+		require.NoError(t, cluster.openProcessControl().KillNodes("n00"))
+		require.NoError(t, os.WriteFile(chainPath, chainPEM, 0o600))
+		cluster.restartNodes([]string{"n00"})
+	}
+
+	// F1380. No client needs the last certificate of this chain.
+	validPEM, err := os.ReadFile(chainPath)
+	require.NoError(t, err)
+	replaceChain(append(validPEM, expiredIssuerPEM...))
 	process.waitForMetrics("/metrics", "restripe_invalid_certificates 1\n")
-	require.Regexp(t, `Warning: +S3 clients will reject gateway n00: certificate \S+ expired at 2010`,
+	require.Regexp(t, `Warning: +S3 clients can reject gateway n00: issuer 1 of`, cluster.runAdminCommand("status"))
+	require.NotContains(t, cluster.runAdminCommand("status"), "no gateway has both a valid certificate")
+	manifest := cluster.readManifest()
+	client := http.Client{Transport: &http.Transport{
+		TLSClientConfig: loadTLSConfig(t, manifest.CAFile), DisableKeepAlives: true,
+	}}
+	waitUntil(t, "the gateway is ready", func() bool {
+		response, err := client.Get(manifest.S3Endpoints[0] + "/-/ready")
+		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
+	})
+
+	replaceChain(expiredPEM)
+	waitUntil(t, "status has the expired leaf", func() bool {
+		return strings.Contains(cluster.runAdminCommand("status"), "gateway n00: certificate ")
+	})
+	process.waitForMetrics("/metrics", "restripe_invalid_certificates 1\n")
+	require.Regexp(t, `Warning: +S3 clients can reject gateway n00: certificate \S+ expired at 2010`,
 		cluster.runAdminCommand("status"))
 	require.Contains(t, cluster.runAdminCommand("status"), "no gateway has both a valid certificate")
 	waitUntil(t, "the gateway has logged the expiry", func() bool {

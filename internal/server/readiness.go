@@ -82,7 +82,7 @@ func (node *process) checkReadiness() error {
 		return errors.New("removed")
 	}
 	// The response is not authenticated, so it omits the file's path.
-	if certificates := node.agent.certificates.Load(); certificates != nil && certificates.CheckValidity() != nil {
+	if certificates := node.agent.certificates.Load(); certificates != nil && !certificates.IsLeafValid() {
 		return errors.New("the certificate is outside its validity period")
 	}
 	return node.detectIsolation(clusterMap)

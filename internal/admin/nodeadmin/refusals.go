@@ -52,7 +52,8 @@ func isUpGateway(node cluster.Node) bool {
 }
 
 // listGatewayRefusals returns a reason if nodes include a gateway that serves, and remaining has none. One that has
-// lost its master key file does not remain either, because it fails with its next start or the next new key.
+// lost its master key file does not remain either, because it fails with its next start or the next new key. Clients
+// may reject an invalid issuer, so a gateway with one replaces only its like.
 func listGatewayRefusals(remaining *cluster.Map, nodes []cluster.Node, health clusterstate.Report) []string {
 	if !slices.ContainsFunc(nodes, health.IsServingGateway) {
 		return nil
@@ -61,8 +62,12 @@ func listGatewayRefusals(remaining *cluster.Map, nodes []cluster.Node, health cl
 	if len(gateways) == 0 {
 		return []string{"no gateway would be left"}
 	}
+	needsValidChain := slices.ContainsFunc(nodes, func(node cluster.Node) bool {
+		return health.IsServingGateway(node) && health.IssuerFailures[node.ID] == ""
+	})
 	if !slices.ContainsFunc(gateways, func(node cluster.Node) bool {
-		return health.IsServingGateway(node) && health.MasterKeyFailures[node.ID] == ""
+		return health.IsServingGateway(node) && health.MasterKeyFailures[node.ID] == "" &&
+			(!needsValidChain || health.IssuerFailures[node.ID] == "")
 	}) {
 		return []string{"no gateway with a valid certificate and the master key would be left: see `restripe status`"}
 	}

@@ -43,7 +43,7 @@ func listOutages(clusterMap *cluster.Map, report clusterstate.Report) []string {
 }
 
 func (status *Status) addCertificateFailures(failures map[topology.NodeID]string) {
-	status.addNodeWarnings(failures, "S3 clients will reject gateway %s: %s",
+	status.addNodeWarnings(failures, "S3 clients can reject gateway %s: %s",
 		func(node *NodeStatus) { node.HasInvalidCertificate = true })
 }
 

@@ -58,6 +58,13 @@ func (reloader *Reloader) CheckValidity() error {
 	return err
 }
 
+// IsLeafValid is CheckValidity for the first certificate alone. Only its expiry makes every client reject the chain: a
+// client that trusts a root needs no cross-signature of it.
+func (reloader *Reloader) IsLeafValid() bool {
+	validCount, _ := reloader.countValidCertificates(reloader.current.Load())
+	return validCount > 0
+}
+
 // countValidCertificates returns the index of the first invalid certificate of chain and its error, or else
 // math.MaxInt.
 func (reloader *Reloader) countValidCertificates(chain *tls.Certificate) (int, error) {

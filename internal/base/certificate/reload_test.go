@@ -75,6 +75,7 @@ func TestDamagedOrExpiredIssuerDoesNotReplaceValidChain(t *testing.T) {
 	reloader, err = NewReloader(path, path)
 	require.NoError(t, err)
 	require.ErrorContains(t, reloader.CheckValidity(), "issuer 1 of certificate")
+	require.True(t, reloader.IsLeafValid())
 	_, renewed, err := GenerateForLoopback()
 	require.NoError(t, err)
 	writeChain(renewed, expired)
@@ -102,5 +103,6 @@ func TestCertificateOutsideValidityPeriodIsReported(t *testing.T) {
 
 		time.Sleep((loopbackLifetimeYears + 1) * 365 * 24 * time.Hour)
 		require.ErrorContains(t, reloader.CheckValidity(), "expired at 2010-01-01")
+		require.False(t, reloader.IsLeafValid())
 	})
 }

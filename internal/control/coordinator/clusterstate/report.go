@@ -92,6 +92,8 @@ type Report struct {
 	Disks map[topology.NodeID]liveness.DiskReport
 	// CertificateFailures holds each ProbeReply.CertificateFailure that is not empty.
 	CertificateFailures map[topology.NodeID]string
+	// IssuerFailures holds the CertificateFailure of each reply with HasValidLeaf.
+	IssuerFailures map[topology.NodeID]string `cbor:",omitempty"`
 	// MasterKeyFailures holds each ProbeReply.MasterKeyFailure that is not empty.
 	MasterKeyFailures map[topology.NodeID]string
 	// LockedGateways holds the MasterKeyFailure of each reply with IsLocked.
@@ -100,8 +102,9 @@ type Report struct {
 
 // IsServingGateway reports whether node is a gateway that is up, and that neither clients reject nor rejects them.
 func (report *Report) IsServingGateway(node cluster.Node) bool {
-	return node.State == cluster.NodeUp && node.HasRole(config.RoleGateway) &&
-		report.CertificateFailures[node.ID] == "" && report.LockedGateways[node.ID] == ""
+	hasValidLeaf := report.CertificateFailures[node.ID] == "" || report.IssuerFailures[node.ID] != ""
+	return node.State == cluster.NodeUp && node.HasRole(config.RoleGateway) && hasValidLeaf &&
+		report.LockedGateways[node.ID] == ""
 }
 
 // StaleTablet is an object tablet whose current figures are unknown.
@@ -299,6 +302,7 @@ func (r *Reporter) collectTabletReports(
 	report.CertificateFailures, report.Disks = r.monitor.ListCertificateFailures(clusterMap),
 		r.monitor.ListDiskReports(clusterMap)
 	report.MasterKeyFailures = r.monitor.ListMasterKeyFailures(clusterMap)
+	report.IssuerFailures = r.monitor.ListIssuerFailures(clusterMap)
 	report.LockedGateways = r.monitor.ListLockedGateways(clusterMap)
 	return report, nil
 }

@@ -81,6 +81,8 @@ type ProbeReply struct {
 	Disk        DiskReport          `cbor:"21,keyasint,omitzero"`
 	// CertificateFailure is empty unless the S3 certificate of the node is outside its validity period.
 	CertificateFailure string `cbor:"20,keyasint,omitempty"`
+	// HasValidLeaf means that CertificateFailure concerns an issuer, which clients may not need. It needs release.Level5.
+	HasValidLeaf bool `cbor:"1410,keyasint,omitempty"`
 	// MasterKeyFailure is empty unless the node is a gateway whose file lacks the cluster's master key.
 	MasterKeyFailure string `cbor:"260,keyasint,omitempty"`
 	// IsLocked means that this gateway has not opened the cluster's key before MasterKeyFailure either, so it refuses

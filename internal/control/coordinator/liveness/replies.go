@@ -169,6 +169,16 @@ func (m *Monitor) ListCertificateFailures(clusterMap *cluster.Map) map[topology.
 	return m.listProbeFailures(clusterMap, func(reply *ProbeReply) string { return reply.CertificateFailure })
 }
 
+// ListIssuerFailures returns the ProbeReply.CertificateFailure of each reply with HasValidLeaf.
+func (m *Monitor) ListIssuerFailures(clusterMap *cluster.Map) map[topology.NodeID]string {
+	return m.listProbeFailures(clusterMap, func(reply *ProbeReply) string {
+		if !reply.HasValidLeaf {
+			return ""
+		}
+		return reply.CertificateFailure
+	})
+}
+
 // ListMasterKeyFailures returns each ProbeReply.MasterKeyFailure that is not empty.
 func (m *Monitor) ListMasterKeyFailures(clusterMap *cluster.Map) map[topology.NodeID]string {
 	return m.listProbeFailures(clusterMap, func(reply *ProbeReply) string { return reply.MasterKeyFailure })
