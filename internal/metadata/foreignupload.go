@@ -29,6 +29,9 @@ const (
 	// RepeatDecidedCompletion is a method of the home, for an upload of which the owner has neither a record nor a
 	// version. It returns the whole result of the completion, and requires release.Level5.
 	RepeatDecidedCompletion tablet.Method[CompleteUploadRequest, Object] = "metadata.RepeatDecidedCompletion"
+	// FindUndeliveredCompletion follows ErrUndecided, on the owner, and requires release.Level5. It returns the VersionID
+	// of a commit in its outbox, which allows RepeatCompletion, or ErrNoSuchUpload for an abort, or else ErrUndecided.
+	FindUndeliveredCompletion tablet.Method[ContentAddress, VersionID] = "metadata.FindUndeliveredCompletion"
 	// ListForeignParts is ListParts on the home, without the ChecksumScheme.
 	ListForeignParts tablet.Method[ListPartsRequest, PartPage] = "metadata.ListForeignParts"
 )
@@ -225,7 +228,8 @@ func repeatLocalCompletion(reader tablet.Reader, request CompleteUploadRequest) 
 	return repeatStoredCompletion(reader, request)
 }
 
-// repeatForeignCompletion may use the receipt of an assembly, because its caller has found the version.
+// repeatForeignCompletion may use the receipt of an assembly, because its caller has found the version or its
+// commitMessage.
 func repeatForeignCompletion(reader tablet.Reader, request CompleteUploadRequest) (Object, error) {
 	pending, _, err := pendingTable.Get(reader, request.Content[:])
 	if err != nil {
@@ -245,10 +249,30 @@ func repeatDecidedCompletion(reader tablet.Reader, request CompleteUploadRequest
 		return Object{}, err
 	}
 	if pending.Assembly != nil && pending.Assembly.Receipt.isRepeatedBy(request) {
-		return Object{}, ErrUndecided.Errorf(
-			"the outcome of upload %s of key %q has not reached the tablet of its parts", request.Content, request.Key)
+		return Object{}, newUndecidedError(request.ContentAddress)
 	}
 	return repeatStoredCompletion(reader, request)
+}
+
+func newUndecidedError(address ContentAddress) error {
+	return ErrUndecided.Errorf(
+		"the outcome of upload %s of key %q has not reached the tablet of its parts", address.Content, address.Key)
+}
+
+// findUndeliveredCompletion need not own the key, because a decision is final in whichever outbox it is.
+func findUndeliveredCompletion(reader tablet.Reader, address ContentAddress) (VersionID, error) {
+	for _, kind := range []messageKind{commitMessage, abortMessage} {
+		key := message{Kind: kind, Content: address.Content}.getOutboxKey(address.Content.GetUploadHome())
+		switch decision, isFound, err := outboxTable.Get(reader, key); {
+		case err != nil:
+			return "", err
+		case isFound && kind == commitMessage:
+			return decision.VersionID, nil
+		case isFound:
+			return "", newNoSuchUploadError(address)
+		}
+	}
+	return "", newUndecidedError(address)
 }
 
 func (isUnreadable UnreadableExtentCheck) listForeignParts(

@@ -194,6 +194,12 @@ func testRepetitionAfterRelease(s *homeScript) {
 	require.ErrorIs(s.t, err, ErrUndecided)
 	_, err = s.repeatOnHome(0)
 	require.ErrorIs(s.t, err, ErrNoSuchUpload)
+	// F1370.
+	versionID, err := runView(s.tablets[2], findUndeliveredCompletion, s.upload)
+	require.NoError(s.t, err)
+	require.Equal(s.t, removed.VersionID, versionID)
+	_, err = runView(s.tablets[3], findUndeliveredCompletion, s.upload)
+	require.ErrorIs(s.t, err, ErrUndecided)
 	for _, sender := range []tablet.ID{3, 2} {
 		s.deliverToHome(skipPause, sender, 1)
 		repeated, err := s.repeatOnHome(1)
@@ -209,6 +215,8 @@ func testRepetitionAfterAbort(s *homeScript) {
 	require.NoError(s.t, applyUpdate(s.owner, abortUpload, s.upload))
 	_, err = s.repeatOnHome(0)
 	require.ErrorIs(s.t, err, ErrUndecided)
+	_, err = runView(s.owner, findUndeliveredCompletion, s.upload)
+	require.ErrorIs(s.t, err, ErrNoSuchUpload)
 	s.deliverToHome(skipPause, 2, 1)
 	_, err = s.repeatOnHome(0)
 	require.ErrorIs(s.t, err, ErrNoSuchUpload)
