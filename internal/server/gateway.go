@@ -45,6 +45,7 @@ func (node *process) startGateway(ctx context.Context) error {
 	store := object.NewStore(node.cluster, int64(node.settings.GetReadCacheSize()))
 	vault.RegisterHandlers(node.server)
 	store.RegisterHandlers(node.server)
+	node.startTask(ctx, func(ctx context.Context) { store.EvictAfterOutages(ctx, node.agent.info.ID) })
 	recordMetrics := node.metrics.AddGateway(node.server)
 	recordUsage, stopMeter := node.startTrafficMeter(ctx)
 	limiter := usage.NewLimiter(node.agent.info.ID, node.cluster, keys)

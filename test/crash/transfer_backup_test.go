@@ -296,6 +296,37 @@ func TestPausedCompletionWaitsForItsResumption(t *testing.T) {
 	c.requireContent("key", minio.GetObjectOptions{}, []byte("content"))
 }
 
+// F1370. The suspension keeps the commit and the abort from the home of the parts.
+func TestRepeatedCompletionDoesNotWaitForABackup(t *testing.T) {
+	c := startTransferCluster(t, keepSettings)
+	completedID, abortedID := c.createUpload("key"), c.createUpload("key")
+	parts := []minio.CompletePart{c.putPart("key", completedID, 1, []byte("content"))}
+	c.putPart("key", abortedID, 1, []byte("content"))
+	home := c.moveBucket()
+	_, err := suspension.Update.Call(c.ctx, c.client.Router, home, suspension.Request{Action: suspension.Begin})
+	require.NoError(t, err)
+	completeUpload := func(uploadID string, options minio.PutObjectOptions) (minio.UploadInfo, error) {
+		return c.core.CompleteMultipartUpload(c.ctx, c.bucket, "key", uploadID, parts, options)
+	}
+	completed, err := completeUpload(completedID, minio.PutObjectOptions{})
+	require.NoError(t, err)
+
+	var ifAbsent minio.PutObjectOptions
+	ifAbsent.SetMatchETagExcept("*")
+	_, err = completeUpload(abortedID, ifAbsent)
+	require.Equal(t, "PreconditionFailed", minio.ToErrorResponse(err).Code)
+	require.NoError(t, c.core.AbortMultipartUpload(c.ctx, c.bucket, "key", abortedID))
+	require.NoError(t, c.core.RemoveObject(c.ctx, c.bucket, "key", minio.RemoveObjectOptions{}))
+
+	repeated, err := completeUpload(completedID, minio.PutObjectOptions{})
+	require.NoError(t, err)
+	require.Equal(t, completed, repeated)
+	_, err = completeUpload(abortedID, minio.PutObjectOptions{})
+	require.Equal(t, "NoSuchUpload", minio.ToErrorResponse(err).Code)
+	_, err = suspension.Update.Call(c.ctx, c.client.Router, home, suspension.Request{Action: suspension.Renew})
+	require.NoError(t, err, "the suspension must have outlasted the repetitions")
+}
+
 func TestRestoreOfForeignContentsThatWereDeleted(t *testing.T) {
 	c := startTransferCluster(t, keepSettings)
 	freed, kept := c.putObjects("freed/", largeSizes[1:]), c.putObjects("kept/", largeSizes)

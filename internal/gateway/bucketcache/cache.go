@@ -13,6 +13,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"restripe/internal/base/errkind"
+	"restripe/internal/base/topology"
 	"restripe/internal/cluster/access"
 	"restripe/internal/cluster/mapclient"
 	"restripe/internal/gateway/tabletcall"
@@ -47,6 +48,23 @@ func New(client *mapclient.Client, noteRequest func(context.Context)) *Cache {
 
 // EvictBucket drops the cached record of a bucket, if there is one.
 func (cache *Cache) EvictBucket(name string) { cache.records.Remove(name) }
+
+// EvictAfterOutages drops all records whenever the map has the gateway selfID up again, until ctx ends. No EvictBucket is
+// sent to a gateway that is down.
+func (cache *Cache) EvictAfterOutages(ctx context.Context, selfID topology.NodeID) {
+	generation := cache.cluster.GetMap().Nodes[selfID].GetGeneration()
+	for ctx.Err() == nil {
+		current, changed := cache.cluster.WatchMap()
+		if self := current.Nodes[selfID]; self.GetGeneration() != generation {
+			generation = self.GetGeneration()
+			cache.records.Purge()
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+}
 
 // FetchBucket and GetBucket are the only sources of bucket records. They return only those of the customer in ctx.
 func (cache *Cache) FetchBucket(ctx context.Context, name string) (bucketmeta.Bucket, error) {
