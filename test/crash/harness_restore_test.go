@@ -132,13 +132,13 @@ func (c *testCluster) requireTolerantCompaction(objects []workload.Object, domai
 	require.NoError(c.t, c.admin.Scrub(c.ctx, true))
 	require.Zero(c.t, c.waitUntilHealthy().Packing.DeadBytes)
 	for _, object := range objects[1:] {
-		if volume, _ := c.locateFirstRow(object); !c.syncMap().Restore.Epoch.IsLaterThan(
-			volume.GetShardID(volume.Shards[0])) {
+		volume, _ := c.locateFirstRow(object)
+		// A restored volume survives through its retiring parity, until it has been split again.
+		isRestored := c.syncMap().Restore.Epoch.IsLaterThan(volume.GetShardID(volume.Shards[0]))
+		if !isRestored || len(volume.Retiring) == 0 {
 			require.GreaterOrEqual(c.t, c.syncMap().GetToleratedDomain(volume), domain, "volume %s at %s", volume.ID,
 				volume.Profile)
 			require.Nil(c.t, volume.Operation)
-		} else {
-			require.NotEmpty(c.t, volume.Retiring)
 		}
 	}
 }

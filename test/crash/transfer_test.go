@@ -397,7 +397,7 @@ func TestPowerLossesDuringTransfersLoseNoData(t *testing.T) {
 	require.NoError(t, traffic.VerifyHistory(c.ctx))
 	t.Log(traffic.GetReport(), "transfers:", shuffler.CountTransfers())
 	c.waitUntilConversionFinished()
-	c.waitUntilHealthy()
+	status := c.waitUntilHealthy()
 	require.NoError(t, c.s3.VerifyObjects(c.ctx, objects))
-	require.Positive(t, c.getStatus().Packing.PackedBytes)
+	require.Positive(t, status.Packing.PackedBytes, "%+v, unknowns: %v", status.Packing, status.Unknowns)
 }
