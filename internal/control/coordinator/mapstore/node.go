@@ -46,11 +46,12 @@ func (editor Editor) UpdateNode(node, next cluster.Node) {
 }
 
 // RevokeReplacedCertificate revokes the certificate of former if next has the same name and a certificate with other
-// roles. deploy issues that one, but cannot reach the cluster. Nothing is revoked if a third node has either
-// certificate, as after an exchange of disks or a copy of the wrong file.
+// roles. deploy issues that one, but cannot reach the cluster. Nothing is revoked if either certificate has another
+// name, or a third node has it, as after an exchange of disks or a copy of the wrong file.
 func (editor Editor) RevokeReplacedCertificate(former, next cluster.NodeInfo) {
 	serials := []rpc.SerialNumber{former.CertificateSerial, next.CertificateSerial}
 	if serials[0] == serials[1] || slices.Contains(serials, "") || next.Name != former.Name ||
+		former.HasForeignCertificate() || next.HasForeignCertificate() ||
 		slices.Equal(former.ListCertificateRoles(), next.ListCertificateRoles()) {
 		return
 	}

@@ -12,14 +12,14 @@ import (
 	"restripe/internal/rpc"
 )
 
-// L33, F1081.
+// L33, F1081, F1381.
 func TestChangeOfRolesRevokesTheReplacedCertificate(t *testing.T) {
 	storage, gateway := []config.Role{config.RoleStorage}, []config.Role{config.RoleGateway}
 	both := []config.Role{config.RoleStorage, config.RoleGateway}
 	type report struct {
 		serial              rpc.SerialNumber
 		roles, surplusRoles []config.Role
-		address             string
+		address, holder     string
 		isRestart           bool
 	}
 	for name, test := range map[string]struct {
@@ -46,6 +46,14 @@ func TestChangeOfRolesRevokesTheReplacedCertificate(t *testing.T) {
 		"late report": {[]report{
 			{serial: "a", roles: storage}, {serial: "b", roles: storage, surplusRoles: gateway}, {serial: "a", roles: storage},
 		}, "a"},
+		"gain at level 5": {[]report{
+			{serial: "a", roles: storage, holder: "first"}, {serial: "b", roles: both, holder: "first", isRestart: true},
+		}, "a"},
+		"file of a node that has not started": {[]report{
+			{serial: "a", roles: storage, holder: "first"},
+			{serial: "b", roles: storage, surplusRoles: gateway, holder: "third"},
+			{serial: "a", roles: storage, holder: "first", isRestart: true},
+		}, ""},
 		"file of another node": {[]report{
 			{serial: "a", roles: storage}, {serial: "other", roles: storage, surplusRoles: gateway},
 			{serial: "a", roles: storage, isRestart: true},
@@ -59,7 +67,7 @@ func TestChangeOfRolesRevokesTheReplacedCertificate(t *testing.T) {
 					node := editor.Nodes[1]
 					info := node.NodeInfo
 					info.CertificateSerial, info.Address = report.serial, report.address
-					info.Roles, info.SurplusRoles = report.roles, report.surplusRoles
+					info.Roles, info.SurplusRoles, info.CertificateHolder = report.roles, report.surplusRoles, report.holder
 					if report.isRestart {
 						info.Incarnation++
 					}
