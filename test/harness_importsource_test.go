@@ -131,7 +131,7 @@ func (source *mockSource) listVersions(query url.Values) (listed []*mockVersion)
 	if source.walksDirectories && query.Has("versions") {
 		return source.walkVersions(query)
 	}
-	keyMarker := query.Get("key-marker") + query.Get("continuation-token")
+	keyMarker := query.Get("key-marker") + query.Get("continuation-token") + query.Get("start-after")
 	for _, key := range slices.SortedFunc(maps.Keys(source.histories), source.compareKeys) {
 		versions := slices.Clone(source.histories[key])
 		slices.Reverse(versions)
@@ -193,7 +193,7 @@ func (source *mockSource) formatListing(query url.Values) string {
 	if query.Has("versions") {
 		rootName = "ListVersionsResult"
 	}
-	return fmt.Sprintf("<%s>%s</%[1]s>", rootName, content)
+	return fmt.Sprintf("<%s><MaxKeys>%d</MaxKeys>%s</%[1]s>", rootName, source.pageSize, content)
 }
 
 // replaceWithError makes response an S3 error document.

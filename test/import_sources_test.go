@@ -28,7 +28,8 @@ func isListing(request *http.Request) bool {
 }
 
 func isLaterPage(request *http.Request) bool {
-	return request.URL.Query().Has("continuation-token") || request.URL.Query().Has("key-marker")
+	query := request.URL.Query()
+	return query.Has("continuation-token") || query.Has("key-marker") || query.Has("start-after")
 }
 
 func formatLockDocument(mode minio.RetentionMode, dayCount int) string {
@@ -196,7 +197,57 @@ func TestImportReadsListingsOfOtherStores(t *testing.T) {
 			run.requireExactCopy()
 		}
 	}
+	// F1423. The pages of ListObjectVersions are full, and those of ListObjectsV2 have fewer entries than MaxKeys.
+	checkFalseEnd := func(order listingOrder) func(*testing.T, mockImport) {
+		return func(_ *testing.T, run mockImport) {
+			run.order, run.pageSize = order, 2
+			for _, key := range []string{"a", "b", "b", "c/1", "c/2", "c/3", "c.log", "d"} {
+				run.addVersion(key, "content")
+			}
+			run.addVersion("d")
+			run.requireSuccess("--prefix", "a")
+			run.intercept = func(request *http.Request, response *httptest.ResponseRecorder) {
+				if isListing(request) {
+					replacer := strings.NewReplacer("<IsTruncated>true", "<IsTruncated>false", "Next", "Unknown")
+					response.Body = bytes.NewBufferString(replacer.Replace(response.Body.String()))
+				}
+				if request.URL.Query().Has("list-type") {
+					response.Body = bytes.NewBufferString(strings.Replace(response.Body.String(), "<MaxKeys>2", "<MaxKeys>1000", 1))
+				}
+			}
+			run.requireFailure("the target lacks version", "--verify")
+			run.requireExactCopy()
+		}
+	}
 	runImportScenarios(t, []importScenario{
+		{"false end of ListObjectsV2", "", checkFalseEnd(seaweedOrder)},
+		{"false end of ListObjectVersions", minio.Enabled, checkFalseEnd(s3Order)},
+		{"source that ignores start-after", "", func(_ *testing.T, run mockImport) {
+			run.pageSize = 1
+			run.addVersion("a", "a")
+			run.documents["start-after"] = run.formatListing(nil)
+			run.addVersion("b", "b")
+			run.requireExactCopy()
+		}},
+		{"client that appends a key after each listing", "", func(t *testing.T, run mockImport) {
+			run.addVersion("key", "content")
+			run.now = time.Now().Add(time.Hour)
+			run.intercept = func(request *http.Request, _ *httptest.ResponseRecorder) {
+				if isListing(request) && run.versionCount < 100 {
+					run.addVersion(fmt.Sprintf("log-%03d", run.versionCount), "content")
+				}
+			}
+			run.requireSuccess()
+			require.Len(t, run.fetchTarget(), 1)
+		}},
+		// F1422.
+		{"listed key without versions", minio.Enabled, func(_ *testing.T, run mockImport) {
+			hidden := run.addVersion("report/", "content")
+			run.documents["list-type"] = run.formatListing(nil)
+			run.removeVersion(hidden.key, hidden.id)
+			run.requireFailure("but no version of it")
+			run.requireFailure("but no version of it", "--verify")
+		}},
 		{"order of versitygw", "", checkOrder(versitygwOrder)},
 		{"order of SeaweedFS", "", checkOrder(seaweedOrder)},
 		{"page that ends within an earlier key than its marker's", "", func(t *testing.T, run mockImport) {

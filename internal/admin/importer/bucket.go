@@ -46,6 +46,8 @@ type bucket struct {
 	core          *minio.Core
 	transport     *http.Transport
 	configuration bucketConfiguration
+	// startedAt is the start of the command by the clock of a source.
+	startedAt time.Time
 	// markerKeys has the keys after which a listing of a source's versions has continued on another page.
 	markerKeys sync.Map
 	// hasMarkerOrder is true once a page has had a delete marker after a version, so the store does not group them.

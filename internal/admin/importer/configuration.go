@@ -121,7 +121,7 @@ func (run *importer) prepareBuckets(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("read the source bucket %q: %w", run.source.name, err)
 	}
-	run.startedAt = startedAt
+	run.source.startedAt = startedAt
 	if !run.options.VerifiesOnly {
 		if err := run.target.raiseProtection(ctx, run.source.configuration); err != nil {
 			return fmt.Errorf("prepare the target bucket %q: %w", run.target.name, err)

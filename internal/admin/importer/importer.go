@@ -82,8 +82,6 @@ type Failure struct {
 type importer struct {
 	options        Options
 	source, target *bucket
-	// startedAt is by the source's clock.
-	startedAt time.Time
 
 	mutex                   sync.Mutex
 	report                  Report

@@ -30,6 +30,7 @@ type listedEntry struct {
 // listingPage is a response to ListObjectsV2 or ListObjectVersions.
 type listingPage struct {
 	IsTruncated                          bool
+	MaxKeys                              int
 	EncodingType                         string
 	NextContinuationToken, NextKeyMarker string
 	NextVersionIDMarker                  string   `xml:"NextVersionIdMarker"`
@@ -38,6 +39,11 @@ type listingPage struct {
 	Elements []listedEntry `xml:",any"`
 
 	entriesByKey map[string][]listedEntry
+	// lastKey is that of the last entry in the order of the response.
+	lastKey string
+	// startAfter is the last entry of the latest page of this ListObjectsV2 whose IsTruncated was wrongly false. It
+	// replaces a missing NextContinuationToken.
+	startAfter string
 }
 
 // listingQuery selects the keys with prefix: all their versions, or those that ListObjectsV2 returns.
@@ -66,6 +72,7 @@ func (page *listingPage) decodeEntries() (err error) {
 		}
 		entry.VersionID = cmp.Or(entry.VersionID, metadata.NullVersion)
 		page.entriesByKey[entry.Key] = append(page.entriesByKey[entry.Key], entry)
+		page.lastKey = entry.Key
 	}
 	for index, prefix := range page.CommonPrefixes {
 		if page.CommonPrefixes[index], err = decodeKey(prefix); err != nil {
@@ -81,6 +88,9 @@ func (b *bucket) fetchPage(ctx context.Context, query listingQuery, previous lis
 	read := request{method: http.MethodGet, query: url.Values{"encoding-type": {"url"}, "prefix": {query.prefix}}}
 	b.recordMarker(previous)
 	rootName, cursor := "ListBucket", map[string]string{"list-type": "2", "continuation-token": previous.NextContinuationToken}
+	if page.startAfter = previous.startAfter; previous.NextContinuationToken == "" {
+		cursor["start-after"] = previous.startAfter
+	}
 	if query.hasVersions {
 		read.query.Set("versions", "")
 		rootName = "Versions"
@@ -114,7 +124,10 @@ func (b *bucket) fetchPageWithRetries(
 	ctx context.Context, query listingQuery, previous listingPage,
 ) (page listingPage, err error) {
 	err = retryTransientErrors(ctx, func() (err error) {
-		page, err = b.fetchPage(ctx, query, previous)
+		if page, err = b.fetchPage(ctx, query, previous); err != nil {
+			return err
+		}
+		page, err = b.confirmListingEnd(ctx, query, page)
 		return err
 	})
 	if err != nil {

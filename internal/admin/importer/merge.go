@@ -100,10 +100,15 @@ func (run *importer) visitUnversionedKeys(ctx context.Context, visit keyVisitor)
 	return nil
 }
 
+// fetchPair takes a key from a listing of the source, and fails if the source has no version of it. SeaweedFS turns the
+// object "report" into a directory for "report/1". Its ListObjectsV2 then has "report/", and its ListObjectVersions neither.
 func (run *importer) fetchPair(ctx context.Context, key string) (pair keyPair, err error) {
 	pair.key = key
 	if pair.source, err = run.source.fetchHistory(ctx, key); err != nil {
 		return pair, err
+	}
+	if pair.source == nil {
+		return pair, errDifferent.Errorf("the source lists this key, but no version of it")
 	}
 	pair.target, err = run.target.fetchHistory(ctx, key)
 	return pair, err
@@ -114,7 +119,7 @@ func (run *importer) visitUnlistedKey(ctx context.Context, pair keyPair, visit k
 	if err := visit(ctx, pair); err != nil {
 		return err
 	}
-	if pair.source != nil && pair.source.getLatest().unixSeconds < run.startedAt.Unix() {
+	if pair.source != nil && pair.source.getLatest().unixSeconds < run.source.startedAt.Unix() {
 		return errOmittedKey
 	}
 	return nil
