@@ -231,14 +231,46 @@ func TestImportReadsListingsOfOtherStores(t *testing.T) {
 		}},
 		{"client that appends a key after each listing", "", func(t *testing.T, run mockImport) {
 			run.addVersion("key", "content")
-			run.now = time.Now().Add(time.Hour)
+			run.now = time.Now().Add(5 * time.Minute)
+			const maxKeyCount = 100
 			run.intercept = func(request *http.Request, _ *httptest.ResponseRecorder) {
-				if isListing(request) && run.versionCount < 100 {
+				if isListing(request) && run.versionCount < maxKeyCount {
 					run.addVersion(fmt.Sprintf("log-%03d", run.versionCount), "content")
 				}
 			}
 			run.requireSuccess()
-			require.Len(t, run.fetchTarget(), 1)
+			require.Contains(t, run.fetchTarget(), "key")
+			require.Less(t, run.versionCount, maxKeyCount)
+		}},
+		// F1440.
+		{"key that ListObjectsV2 skips within a page", "", func(_ *testing.T, run mockImport) {
+			run.addVersion("a", "listed")
+			run.addVersion("c", "listed")
+			run.requireSuccess()
+			incomplete := run.formatListing(nil)
+			run.intercept = func(request *http.Request, response *httptest.ResponseRecorder) {
+				if query := request.URL.Query(); query.Has("list-type") && query.Get("prefix") == "" {
+					response.Body = bytes.NewBufferString(incomplete)
+				}
+			}
+			run.addVersion("b", "skipped")
+			run.requireFailure("the target lacks version", "--verify")
+			run.requireExactCopy()
+			run.addVersion("b", "overwritten")
+			run.requireExactCopy()
+		}},
+		{"store without ListObjectVersions", "", func(_ *testing.T, run mockImport) {
+			run.addVersion("key", "content")
+			for _, status := range []int{http.StatusNotImplemented, http.StatusForbidden, http.StatusOK} {
+				run.intercept = func(request *http.Request, response *httptest.ResponseRecorder) {
+					if request.URL.Query().Has("versions") && status == http.StatusOK {
+						response.Body = bytes.NewBufferString(run.formatListing(nil))
+					} else if request.URL.Query().Has("versions") {
+						replaceWithError(response, status, "Refused")
+					}
+				}
+				run.requireExactCopy()
+			}
 		}},
 		// F1422.
 		{"listed key without versions", minio.Enabled, func(_ *testing.T, run mockImport) {

@@ -212,6 +212,30 @@ func (b *bucket) listCurrentVersions(ctx context.Context, prefix string) iter.Se
 	return b.listHistories(ctx, listingQuery{prefix: prefix})
 }
 
+// listVersionsIfSupported is a historyLister of which only the keys are reliable. It yields none if the store or the
+// access key lacks ListObjectVersions.
+func (b *bucket) listVersionsIfSupported(ctx context.Context, prefix string) iter.Seq2[history, error] {
+	return func(yield func(history, error) bool) {
+		query := listingQuery{prefix: prefix, hasVersions: true}
+		_, err := b.fetchPage(ctx, query, listingPage{})
+		// A store that ignores the parameter versions answers as to ListObjects.
+		if errors.Is(err, unexpectedRootError("ListBucketResult")) || err != nil && !isTransient(err) {
+			return
+		}
+		for listed, err := range b.listKeys(ctx, query) {
+			if (err != nil || strings.HasPrefix(listed.key, prefix)) && !yield(newHistory(listed.entries), err) {
+				return
+			}
+		}
+	}
+}
+
+// fetchCurrentVersion lists one key of a source without versioning by itself. A key precedes all others that begin with it.
+func (b *bucket) fetchCurrentVersion(ctx context.Context, key string) (history, error) {
+	page, err := b.fetchPageWithRetries(ctx, listingQuery{prefix: key}, listingPage{})
+	return newHistory(page.entriesByKey[key]), err
+}
+
 func (b *bucket) listHistories(ctx context.Context, query listingQuery) iter.Seq2[history, error] {
 	return func(yield func(history, error) bool) {
 		for listed, err := range b.listKeys(ctx, query) {

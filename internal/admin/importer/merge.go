@@ -32,7 +32,10 @@ var errOmittedKey = errDifferent.Errorf("the source's listing of versions omits 
 func (run *importer) visitAllKeys(ctx context.Context, visit keyVisitor) error {
 	prefix := run.options.Prefix
 	if run.source.configuration.versioning == "" {
-		return run.visitUnversionedKeys(ctx, visit)
+		if err := run.visitUnversionedKeys(ctx, visit); err != nil {
+			return err
+		}
+		return run.visitSkippedKeys(ctx, visit)
 	}
 	err := run.visitListings(ctx, prefix, run.source.listAllVersions, run.target.listAllVersions,
 		func(ctx context.Context, pair keyPair) error {
@@ -83,6 +86,8 @@ func (run *importer) visitUnversionedKeys(ctx context.Context, visit keyVisitor)
 				hasOuterKey.Store(true)
 			} else if pair.source != nil {
 				hasInnerKey.Store(true)
+			} else if pair.source, pair.listingErr = run.source.fetchCurrentVersion(ctx, pair.key); pair.listingErr != nil {
+				return pair.listingErr
 			}
 			return visit(ctx, pair)
 		})
@@ -98,6 +103,21 @@ func (run *importer) visitUnversionedKeys(ctx context.Context, visit keyVisitor)
 		return fmt.Errorf("the source's listing with the prefix %q omits %q: pass a shorter --prefix, or none", prefix, names[index])
 	}
 	return nil
+}
+
+// visitSkippedKeys visits the keys that the target lacks, and the ListObjectVersions of a source without versioning has.
+// The ListObjectsV2 of SeaweedFS can skip the rest of a directory with three empty subdirectories, in mid-page.
+func (run *importer) visitSkippedKeys(ctx context.Context, visit keyVisitor) error {
+	return run.visitListings(ctx, run.options.Prefix, run.source.listVersionsIfSupported, run.target.listAllVersions,
+		func(ctx context.Context, pair keyPair) (err error) {
+			if _, hasFailed := run.failedKeys.Load(pair.key); hasFailed || pair.target != nil {
+				return nil
+			}
+			if pair.source, err = run.source.fetchCurrentVersion(ctx, pair.key); err != nil || pair.source == nil {
+				return err
+			}
+			return visit(ctx, pair)
+		})
 }
 
 // fetchPair takes a key from a listing of the source, and fails if the source has no version of it. SeaweedFS turns the
