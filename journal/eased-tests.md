@@ -42,3 +42,18 @@ Two tests each failed in 1 of 20 runs, while six cores also ran four or more oth
 
 - `TestBackgroundMoveLeavesNoDeletedByteInADestinationThatARequestHasSealed` timed out before the destination was dropped.
 - The case `pins` of `TestContentsStayUsableAfterTheirKeysMove` took 78 s instead of 8, and a collection freed the content of its download. The test does not read meanwhile, and a gateway ends a download that stalls for a minute.
+
+## Independent check
+
+A second model-run review read the changes, and ran nine of the tests once. It found the others as strict as their originals, and these still weaker:
+
+| Test | What it permits |
+|---|---|
+| `TestDeletingEverythingLeavesUnderOnePercent` | 1% right after `gc` instead of 0.3%. Baseline and growth together may approach 2% |
+| `TestSlowServersDoNotSetTheTailOfReads` | The gateway's pauses are subtracted |
+| `TestSaturatedLinkLimitsConcurrentReads` | 120 calls with the probes, instead of 80 |
+| `TestWritesSurviveTheLossOfADeclaredHost` | A narrow first write |
+| L65 | Shared writes in a layout without spare nodes |
+| K38 | Only two rounds of faults per basis |
+
+Other reviews found `TestDrainIsBlockedWithTheReason` weaker, because it calls `DecideWithoutConversion` instead of `Decide`, and `TestConfirmationIncludesTheWholeRenamedRack`, which has dropped a layout.

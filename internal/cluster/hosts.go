@@ -19,6 +19,9 @@ import (
 func (node Node) GetPlacementNode() placement.Node {
 	placed := node.NodeInfo.GetPlacementNode()
 	placed.Host, placed.Rack = cmp.Or(node.unifiedHost, placed.Host), node.GetRack()
+	if placed.Rack != node.Rack {
+		placed.RecordedRack = node.Rack
+	}
 	return placed
 }
 

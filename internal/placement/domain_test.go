@@ -66,3 +66,32 @@ func TestPlacementAndRelocationReachTheAttainableDomain(t *testing.T) {
 	}
 	require.Len(t, caseCounts, 3)
 }
+
+// F1432: r0 and r1 count as one rack, on which 12+3 does not fit.
+func TestSlotThatExceedsAJoinedRackKeepsTheRecordedRacks(t *testing.T) {
+	var kept, spares []Node
+	for index := range 25 {
+		node := Node{ID: uint64(index + 1), Rack: fmt.Sprint("r", index%5), Host: fmt.Sprint("h", index), FreeBytes: 1 << 30}
+		if node.Rack == "r1" {
+			node.Rack, node.RecordedRack = "r0", "r1"
+		}
+		if index < 15 {
+			kept = append(kept, node)
+		} else {
+			spares = append(spares, node)
+		}
+	}
+	for slot, lost := range kept {
+		current := slices.Clone(kept)
+		current[slot] = Node{}
+		placed, err := PlaceSlots(Request{
+			DataSlots: 12, Profile: erasure.Profile{DataCount: 12, ParityCount: 3}, Current: current, Candidates: spares,
+			Random: rand.New(rand.NewPCG(1, uint64(slot))),
+		})
+		require.NoError(t, err)
+		require.Contains(t, spares, placed[slot])
+		require.Equal(t, lost.ID%5, placed[slot].ID%5, "the recorded rack of slot %d", slot)
+		placed[slot] = Node{}
+		require.Equal(t, current, placed)
+	}
+}

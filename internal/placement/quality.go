@@ -16,6 +16,8 @@ type Node struct {
 	ID                 uint64
 	Rack, Host, Cohort string
 	FreeBytes          int64
+	// RecordedRack is empty unless Rack joins the node's own rack with others, and has another name.
+	RecordedRack string
 }
 
 // Quality says which failures every stripe of a profile survives.

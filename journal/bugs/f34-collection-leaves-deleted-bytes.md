@@ -41,3 +41,5 @@ It awaits an independent check. The quarantine follows a loss beyond the toleran
 4. A key per version, erased from the metadata, would make the bytes useless, but not remove them. It cannot cover data that is already stored in plain text.
 
 So the most that any implementation can do is to name the node and fail `gc --wait`. The argument does not cover a file system that refuses `unlink` and accepts writes, such as one with an immutable directory: `Store.Delete` does not try to truncate the file then.
+
+An independent model-run review found that the argument holds for read-only disks. Where only `unlink` fails, the file could be truncated, which is not built.

@@ -24,3 +24,5 @@ This argument awaits an independent check. Take a `separate` merge of a volume i
 
 A format that keeps the checksums of live blocks together would meet the bound for new files. It was not built, so the bug stays open.
 `test/openbugs/testdata/placement/f82_sparse_merge_reads_checksum_sectors.py` shows it on real processes.
+
+An independent model-run review found that the argument overlooks a fix, which is not built: the scrub could write a compact index of the live checksums.

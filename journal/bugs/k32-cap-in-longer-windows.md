@@ -27,3 +27,5 @@ This argument awaits an independent check. It uses that a byte which has been se
 3. **A stalled burst.** A receiver grants b bytes, and a partition holds them in the sender's socket. If it never grants that share again, a few lost peers stop the wave for good, against guarantee 15. If it does so after any time, the partition can end just then, and both bursts arrive in one second. Closing the connection does not help, because the sender transmits before it learns of that.
 
 The argument shows that some limit of each kind is needed. It does not show that the thresholds (two thirds, 8%, 256 KiB/s) are the best: while steady control traffic is under the cap, a slower wave could keep it. That was [tried](../cap-accounting.md#control-traffic), and let clients stop a repair and `convert pause` time out.
+
+An independent model-run review found that the first two points hold. The third overlooks a fix, which is not built: the sender could abort its socket when its grant expires.

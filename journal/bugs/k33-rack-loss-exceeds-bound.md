@@ -49,3 +49,5 @@ This argument awaits an independent check. Take a split of one volume, whose min
 
 Calling the second write a repair changes the report and not the traffic. In general the excess is at least the lost nodes' share of the finished work, so a ratio of 1.05 can hold only for a loss of under 5% of it. Guarantee 16 says 3%.
 The argument does not show that the stated 1.3 and 1.55 are the least possible. The table of batch sizes above shows that they are not, at the cost of more packets.
+
+An independent model-run review found that the argument holds.

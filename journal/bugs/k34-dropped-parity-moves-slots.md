@@ -20,3 +20,5 @@ This argument awaits an independent check. Take a volume that 275d141b has writt
 
 So the bound can hold only against a minimum that includes forced moves. Two parts of the excess are avoidable, and stay open: the relay of a moved chunk through the compute node (6 chunks sent instead of 4), and the placement of new volumes, which could anticipate fewer parities.
 `test/openbugs/testdata/placement/k34_dropped_parity_moves_data.py` shows the network's excess: 3.05 times the minimum.
+
+An independent model-run review found that the argument holds for existing placements. The relay is avoidable.
