@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/base/release"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/control/planner"
@@ -323,7 +324,14 @@ func TestDrainFinishesBesideADeadNodeOfAnotherRack(t *testing.T) {
 }
 
 // Each stripe has at most 2 chunks in one of 6 racks, and a seventh rack has 3 empty nodes.
-func TestRebalanceKeepsTheParitiesThatARackLossLeaves(t *testing.T) {
+func TestRebalanceKeepsTheParitiesThatARackLossLeaves(t *testing.T) { checkRebalanceSpread(t, false) }
+
+// F1460: the files of one rack name another one.
+func TestRebalanceBesideJoinedRacksKeepsTheRecordedSpread(t *testing.T) {
+	checkRebalanceSpread(t, true)
+}
+
+func checkRebalanceSpread(t *testing.T, joinsRacks bool) {
 	m := newMoveModel(t, narrowProfile, 15, 6)
 	for range 3 {
 		m.addNode("added")
@@ -331,6 +339,17 @@ func TestRebalanceKeepsTheParitiesThatARackLossLeaves(t *testing.T) {
 	m.record.IsSealed = true
 	m.setRebalance(true)
 	m.syncMaps(cluster.NodeDown)
+	if joinsRacks {
+		delta := cluster.Delta{Config: new(m.cachedMap.Config)}
+		delta.Config.FormatVersion = release.Level5
+		for _, node := range m.cachedMap.Nodes {
+			if node.Rack == m.nodes[1].Rack {
+				node.UnconfirmedLabels = &cluster.NodeLabels{Rack: m.nodes[0].Rack, Cohort: node.Cohort}
+				delta.Nodes = append(delta.Nodes, node)
+			}
+		}
+		m.cachedMap = m.cachedMap.ApplyDelta(delta)
+	}
 	balance := planner.Balance{}
 	for index, node := range m.nodes {
 		load := planner.NodeLoad{TargetBytes: 100 * shard.BlockSize}

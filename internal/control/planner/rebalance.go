@@ -170,20 +170,26 @@ func losesMergeHostTolerance(view *volumeView, slots []placement.Node) bool {
 }
 
 // newRackSpreadCheck returns whether the loss of some rack would cost a stripe more chunks on slots than that of any rack
-// does now. It covers the volume's widest rows, in the present and the target profile.
+// does now. It covers the volume's widest rows, in the present and the target profile, and both the joined and the
+// recorded racks.
 func newRackSpreadCheck(view *volumeView) (weakensRackSpread func(slots []placement.Node) bool) {
-	getMaxCount := func(profile erasure.Profile, slots []placement.Node) int {
+	getMaxCount := func(profile erasure.Profile, slots []placement.Node) [2]int {
 		used := slices.Clone(slots)
 		clear(used[view.Usage.GetMaxUsedSlots():view.Code.DataSlots])
-		return placement.GetMaxRackChunkCount(view.Code.DataSlots, profile, used)
+		return [2]int{
+			placement.GetMaxRackChunkCount(view.Code.DataSlots, profile, used),
+			placement.GetMaxRackChunkCount(view.Code.DataSlots, profile, placement.RelabelRecordedRacks(used)),
+		}
 	}
-	getLimits := sync.OnceValue(func() map[erasure.Profile]int {
+	getLimits := sync.OnceValue(func() map[erasure.Profile][2]int {
 		current, target := view.listSlots(), view.Map.GetTargetProfile(&view.Volume)
-		return map[erasure.Profile]int{view.Profile: getMaxCount(view.Profile, current), target: getMaxCount(target, current)}
+		return map[erasure.Profile][2]int{
+			view.Profile: getMaxCount(view.Profile, current), target: getMaxCount(target, current),
+		}
 	})
 	return func(slots []placement.Node) bool {
-		for profile, limit := range getLimits() {
-			if getMaxCount(profile, slots) > limit {
+		for profile, limits := range getLimits() {
+			if counts := getMaxCount(profile, slots); counts[0] > limits[0] || counts[1] > limits[1] {
 				return true
 			}
 		}
