@@ -35,3 +35,6 @@ func (mounts Mounts) HasChanged(current Mounts) bool {
 	_, isMissing := mounts.FindMissingMountPoint(current)
 	return isHidden || isMissing
 }
+
+// InitialShardDiskID is the NodeInfo.ShardDiskID of the disk with which a node has joined.
+const InitialShardDiskID = 1

@@ -12,6 +12,7 @@ import (
 
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/statefile"
+	"restripe/internal/cluster"
 	"restripe/internal/config"
 	"restripe/internal/erasure"
 	"restripe/internal/server/nodedisk"
@@ -265,6 +266,21 @@ func TestOnlyAnEmptyShardDiskGetsANewDiskID(t *testing.T) {
 		require.Equal(t, previous.NodeID, current.NodeID)
 		require.Equal(t, path == f.settings.Directory, current.ShardDiskID != previous.ShardDiskID, path)
 		previous = current
+	}
+}
+
+// F1384: a replacement that has lost its identity file must not pass for the returning initial disk.
+func TestShardDiskIDIsUnknownAfterTheLossOfTheIdentityFile(t *testing.T) {
+	f := newFixture(t, nil)
+	for _, expectedID := range []uint64{cluster.InitialShardDiskID, 0} {
+		for range 2 {
+			require.NoError(t, f.runNode(func(disk *nodedisk.Disk, _ *shardstore.Store) {
+				require.NoError(t, disk.RecordRegistration(7))
+				require.Equal(t, expectedID, disk.GetIdentity().GetShardDiskID())
+			}))
+		}
+		require.NoError(t, os.Remove(filepath.Join(f.settings.Directory, "identity.json")))
+		require.NoError(t, f.formatDisk())
 	}
 }
 

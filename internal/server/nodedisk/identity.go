@@ -1,8 +1,10 @@
 package nodedisk
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
+	"math"
 
 	"restripe/internal/base/statefile"
 	"restripe/internal/base/topology"
@@ -35,10 +37,21 @@ type Identity struct {
 	// HasUncheckedMounts means that no seed has compared the mounts of the latest Format with the node's former ones.
 	// The next registration does.
 	HasUncheckedMounts bool `json:"has_unchecked_mounts,omitempty"`
-	// ShardDiskID is that of cluster.NodeInfo.
+	// ShardDiskID is 0 on the disk with which the node has joined; see GetShardDiskID.
 	ShardDiskID uint64 `json:"shard_disk_id,string,omitempty"`
 	// Owner is zero until a binary of level 5 has registered the node.
 	Owner Owner `json:"owner,omitzero"`
+}
+
+// unknownShardDiskID marks an identity that was derived from superblocks, which lack the ShardDiskID.
+const unknownShardDiskID = math.MaxUint64
+
+// GetShardDiskID returns the value of cluster.NodeInfo.ShardDiskID.
+func (identity Identity) GetShardDiskID() uint64 {
+	if identity.ShardDiskID == unknownShardDiskID {
+		return 0
+	}
+	return cmp.Or(identity.ShardDiskID, cluster.InitialShardDiskID)
 }
 
 var identityFormat = statefile.Format[Identity]{

@@ -121,7 +121,7 @@ func (found *survey) deriveIdentity(clusterID string) Identity {
 	// Otherwise the first start was interrupted before the identity file.
 	hasJoined := func(superblock shardstore.Superblock) bool { return superblock.InitializationID != 0 }
 	if slices.ContainsFunc(superblocks, hasJoined) || found.shards.DataFileCount > 0 {
-		identity.HasJoined, identity.Storage = true, boundStorage
+		identity.HasJoined, identity.Storage, identity.ShardDiskID = true, boundStorage, unknownShardDiskID
 	}
 	return identity
 }

@@ -3,6 +3,7 @@ package advice
 import (
 	"cmp"
 	"maps"
+	"slices"
 	"time"
 
 	"restripe/internal/base/topology"
@@ -23,7 +24,8 @@ const (
 )
 
 // cohortRecord is what the cluster has observed of one cohort. It holds at most durability.RetainedDayCount days,
-// maxRepairCount repairs, one outage and disk ID per node in the map, and one entry per failure of those days.
+// maxRepairCount repairs, one outage and disk ID per node in the map, and one entry per failure or replaced
+// disk of those days.
 type cohortRecord struct {
 	CreatedAt time.Time `cbor:"1,keyasint"`
 	// History has the disk-days up to ObservedAt, and the failures of the nodes that have left the map.
@@ -39,6 +41,17 @@ type cohortRecord struct {
 	PurgedFailures map[topology.NodeID]durability.Day `cbor:"8,keyasint,omitempty"`
 	// ShardDiskIDs has the latest ShardDiskID of each node of the cohort. It needs release.Level5.
 	ShardDiskIDs map[topology.NodeID]uint64 `cbor:"9,keyasint,omitempty"`
+	// FormerDisks are the shard disks that another has displaced, and that may still return. It needs release.Level5.
+	FormerDisks []formerDisk `cbor:"10,keyasint,omitempty"`
+}
+
+// formerDisk is a shard disk that has left a node whose ID has stayed the same.
+type formerDisk struct {
+	Node        topology.NodeID `cbor:"1,keyasint"`
+	ShardDiskID uint64          `cbor:"2,keyasint"`
+	// FailureCount, which is 0 or 1, is what its removal has added to History on Day.
+	FailureCount int            `cbor:"3,keyasint,omitempty"`
+	Day          durability.Day `cbor:"4,keyasint"`
 }
 
 // outage describes a node that is lost or replaced. It is deleted if that node returns with its data.
@@ -119,20 +132,46 @@ func (record *cohortRecord) updateOutages(nodes []cluster.Node, now time.Time) (
 }
 
 // countReplacedDisks adds a failure for each node that has returned with its ID and an empty shard disk, as it does if
-// its journal is on another disk. previous has the outages from before observeCohort, which has ended them.
+// its journal is on another disk, and withdraws it if the former disk returns. previous has the outages from before
+// observeCohort, which has ended them.
 func (record *cohortRecord) countReplacedDisks(
 	nodes []cluster.Node, previous map[topology.NodeID]outage, now time.Time,
 ) (hasChanged bool) {
+	record.FormerDisks = slices.DeleteFunc(record.FormerDisks, func(disk formerDisk) bool {
+		_, isRetained := record.History[disk.Day]
+		return !isRetained
+	})
 	diskIDs := make(map[topology.NodeID]uint64, len(nodes))
 	for _, node := range nodes {
 		formerID, isKnown := record.ShardDiskIDs[node.ID]
-		diskIDs[node.ID] = cmp.Or(node.ShardDiskID, formerID)
-		if isKnown && diskIDs[node.ID] != formerID && (previous[node.ID].IsFailure || !node.IsPlannedOutage()) {
-			record.History.AddSample(durability.GetDay(now), durability.Sample{FailureCount: 1})
+		diskIDs[node.ID] = cmp.Or(node.ShardDiskID, formerID, cluster.InitialShardDiskID)
+		if !isKnown || diskIDs[node.ID] == formerID {
+			continue
 		}
+		removed := formerDisk{Node: node.ID, ShardDiskID: formerID, Day: durability.GetDay(now)}
+		isEmptyDisk := !record.withdrawFormerDisk(node) && node.ShardDiskID != cluster.InitialShardDiskID
+		if previous[node.ID].IsFailure || isEmptyDisk && !node.IsPlannedOutage() {
+			removed.FailureCount = 1
+		}
+		record.History.AddSample(removed.Day, durability.Sample{FailureCount: removed.FailureCount})
+		record.FormerDisks = append(record.FormerDisks, removed)
 	}
 	hasChanged, record.ShardDiskIDs = !maps.Equal(diskIDs, record.ShardDiskIDs), diskIDs
 	return hasChanged
+}
+
+// withdrawFormerDisk reports whether the shard disk of node is among FormerDisks, and if so undoes its removal.
+func (record *cohortRecord) withdrawFormerDisk(node cluster.Node) (hasReturned bool) {
+	index := slices.IndexFunc(record.FormerDisks, func(disk formerDisk) bool {
+		return disk.Node == node.ID && disk.ShardDiskID == node.ShardDiskID
+	})
+	if index < 0 {
+		return false
+	}
+	disk := record.FormerDisks[index]
+	record.History.AddSample(disk.Day, durability.Sample{FailureCount: -disk.FailureCount})
+	record.FormerDisks = slices.Delete(record.FormerDisks, index, index+1)
+	return true
 }
 
 // updatePurgedFailures adds the failures among purged to History, and withdraws those of the nodes that have returned

@@ -95,6 +95,40 @@ func TestEmptyDiskOfANodeThatKeepsItsIDCountsOnce(t *testing.T) {
 	}
 }
 
+// F1384.
+func TestReturningShardDiskWithdrawsItsFailure(t *testing.T) {
+	const initial, unknown, failed = cluster.InitialShardDiskID, 0, 99
+	for name, test := range map[string]struct {
+		diskIDs        []uint64
+		expectedCounts []int
+	}{
+		"initial disk":            {[]uint64{initial, 7, initial, 8}, []int{0, 1, 0, 1}},
+		"second disk":             {[]uint64{initial, 7, 8, 7}, []int{0, 1, 2, 1}},
+		"before the level":        {[]uint64{unknown, initial, 7, unknown, 8}, []int{0, 0, 1, 1, 2}},
+		"exchanged repeatedly":    {[]uint64{initial, 7, initial, 7, initial}, []int{0, 1, 0, 0, 0}},
+		"replacement has failed":  {[]uint64{initial, 7, failed, initial}, []int{0, 1, 2, 1}},
+		"fails after its return":  {[]uint64{initial, 7, initial, failed, 7}, []int{0, 1, 0, 1, 1}},
+		"replaced before a count": {[]uint64{7, initial}, []int{0, 0}},
+	} {
+		var record cohortRecord
+		for index, diskID := range test.diskIDs {
+			nodes := []cluster.Node{{State: cluster.NodeUp, NodeInfo: cluster.NodeInfo{ShardDiskID: diskID}}}
+			if diskID == failed {
+				nodes[0].State, nodes[0].DownReason, nodes[0].ShardDiskID = cluster.NodeLost, cluster.DiskFailed, unknown
+			}
+			outages, now := record.Outages, observationStart.AddDate(0, 0, index)
+			record.observeCohort(nodes, observedProfile, now)
+			record.countReplacedDisks(nodes, outages, now)
+			require.Equal(t, test.expectedCounts[index], record.getHistory().SumSamples().FailureCount,
+				"%s, observation %d", name, index)
+		}
+		now := record.ObservedAt.AddDate(0, 0, durability.RetainedDayCount)
+		record.observeCohort(nil, observedProfile, now)
+		record.countReplacedDisks(nil, nil, now)
+		require.Empty(t, record.FormerDisks, name)
+	}
+}
+
 func TestDiskDaysAreCountedInBoundedSpace(t *testing.T) {
 	nodes := []cluster.Node{{State: cluster.NodeUp}, {State: cluster.NodeUp}, {State: cluster.NodeDown}}
 	var record cohortRecord
