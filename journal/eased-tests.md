@@ -56,4 +56,6 @@ A second model-run review read the changes, and ran nine of the tests once. It f
 | L65 | Shared writes in a layout without spare nodes |
 | K38 | Only two rounds of faults per basis |
 
-Other reviews found `TestDrainIsBlockedWithTheReason` weaker, because it calls `DecideWithoutConversion` instead of `Decide`, and `TestConfirmationIncludesTheWholeRenamedRack`, which has dropped a layout.
+Another review found `TestConfirmationIncludesTheWholeRenamedRack` weaker, which has dropped a layout.
+
+`TestDrainIsBlockedWithTheReason` had called only `DecideWithoutConversion`. It runs `Decide` from an open volume again. A lack of space now prevents the split, which a pause no longer does.

@@ -96,14 +96,19 @@ func TestDrainIsBlockedWithTheReason(t *testing.T) {
 	} {
 		m := newMoveModel(t, wideProfile, 15, 5)
 		prepare(m)
-		m.record.IsSealed = true
-		m.runUntil(planner.Wait)
+		// ReservedBytes leaves no space for the split to a profile that fits the other nodes, and limits no move.
+		for _, node := range m.nodes {
+			node.ReservedBytes = node.FreeBytes
+		}
 		m.getSlotNode(0).intent = drainIntent
 		m.syncMaps(cluster.NodeDown)
-		// A conversion to a profile that fits the other nodes would otherwise come first.
-		step := planner.DecideWithoutConversion(m.readVolumeState(), m.getEnvironment())
-		require.True(t, step.IsBlocked)
-		require.ErrorContains(t, step.Err, expectedReason)
+		decided := m.runUntil(planner.Wait)
+		require.Equal(t, wideProfile, m.record.Profile)
+		reported := planner.DecideWithoutConversion(m.readVolumeState(), m.getEnvironment())
+		for _, step := range []planner.Step{decided, *reported} {
+			require.True(t, step.IsBlocked)
+			require.ErrorContains(t, step.Err, expectedReason)
+		}
 	}
 }
 
