@@ -84,6 +84,7 @@ func TestEncryptedObjects(t *testing.T) {
 	t.Run("StalledClients", func(t *testing.T) { testEncryptedStalls(t, c) })
 	t.Run("WrongKey", func(t *testing.T) { testWrongDataKey(t, c) })
 	t.Run("OutdatedDefault", func(t *testing.T) { testOutdatedDefaultEncryption(t, c) })
+	t.Run("PutFollowsDefault", func(t *testing.T) { testPutFollowsDefaultEncryption(t, c) })
 }
 
 func testEncryptedSizes(t *testing.T, c *testCluster) {

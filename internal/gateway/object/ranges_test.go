@@ -61,6 +61,7 @@ func TestRanges(t *testing.T) {
 		"ConversionUnderWrites": testConversionUnderWrites, "ConfigurationAndDeletion": testConfigurationAndDeletion,
 		"LateHashedBucketIsConverted": testLateHashedBucketIsConverted,
 		"EncryptedParts":              testEncryptedPartsAcrossTransfers,
+		"RewriteOfMovedKey":           testRewriteOfMovedKey,
 		"EqualAnswers":                testAnswersAreIndependentOfTransfers, "KeyReturnsInCommit": testKeyReturnsInCommit,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, c) })

@@ -55,6 +55,9 @@ type PutRequest struct {
 	Inherited   metadata.InheritedAttributes
 	// BeginCommit, if not nil, is called before each attempt to commit. It returns Condition.ProposedID.
 	BeginCommit func() *metadata.VersionID
+	// CreateDataKey, if not nil, is called after the commit has refused Condition.IfDefaultEncryption. It returns new values
+	// for Body.DataKey and that condition, with which the body is stored again.
+	CreateDataKey func() (*datakey.Key, *datakey.Policy, error)
 }
 
 // UploadAddress identifies a multipart upload.

@@ -6,6 +6,7 @@ import (
 	"net/url"
 	"strings"
 
+	"restripe/internal/base/datakey"
 	"restripe/internal/gateway/object"
 	"restripe/internal/gateway/s3/exchange"
 	"restripe/internal/gateway/s3/postform"
@@ -44,8 +45,9 @@ func storeObject(
 	if write.Body.GetChecksum().Algorithm == "" {
 		write.Body = write.Body.AddChecksum(getChecksumAlgorithm(request.Header))
 	}
+	write.CreateDataKey = func() (*datakey.Key, *datakey.Policy, error) { return createDataKey(backend, request) }
 	var err error
-	if write.Body.DataKey, write.Condition.IfDefaultEncryption, err = createDataKey(backend, request); err != nil {
+	if write.Body.DataKey, write.Condition.IfDefaultEncryption, err = write.CreateDataKey(); err != nil {
 		return metadata.Object{}, err
 	}
 	version, err := putWithinQuota(backend, request, write)
