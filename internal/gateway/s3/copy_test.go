@@ -1,9 +1,11 @@
 package s3
 
 import (
+	"bytes"
 	"context"
 	"encoding/xml"
 	"errors"
+	"io"
 	"maps"
 	"net"
 	"net/http"
@@ -28,6 +30,7 @@ import (
 	"restripe/internal/gateway/s3/sse"
 	"restripe/internal/gateway/s3/xmldoc"
 	"restripe/internal/metadata"
+	"restripe/internal/metadata/bucketmeta"
 )
 
 // newCopyRequest copies /bucket/source to target, unless extra names another source.
@@ -360,6 +363,61 @@ func TestLongCopyOutlastsChangesOfItsSource(t *testing.T) {
 		}
 	})
 	knownbug.ExpectFailure(t, "L40", violation)
+}
+
+// staleDefaultBackend has cached that its buckets have no default encryption, and theirs is SSE-S3. It reads one byte of
+// a body per byteTime.
+type staleDefaultBackend struct {
+	*memoryBackend
+	byteTime    time.Duration
+	isRefreshed *atomic.Bool
+}
+
+func (backend staleDefaultBackend) GetDefaultEncryption(context.Context, string) (policy datakey.Policy, _ error) {
+	if backend.isRefreshed.Load() {
+		policy.Mode = datakey.ModeS3
+	}
+	return policy, nil
+}
+
+func (backend staleDefaultBackend) GetConfiguration(context.Context, string) (bucketmeta.Configuration, error) {
+	backend.isRefreshed.Store(true)
+	return bucketmeta.Configuration{Encryption: datakey.Policy{Mode: datakey.ModeS3}}, nil
+}
+
+func (backend staleDefaultBackend) PutObject(ctx context.Context, request object.PutRequest) (metadata.Object, error) {
+	var content bytes.Buffer
+	for range request.Body.Size {
+		time.Sleep(backend.byteTime)
+		if _, err := io.CopyN(&content, request.Body.Reader, 1); err != nil {
+			return metadata.Object{}, err
+		}
+	}
+	request.BeginCommit()
+	if request.Condition.IfDefaultEncryption.Mode != datakey.ModeS3 {
+		backend.isRefreshed.Store(true)
+		return metadata.Object{}, metadata.ErrEncryptionChanged
+	}
+	request.Body.Reader = &content
+	return backend.memoryBackend.PutObject(ctx, request)
+}
+
+// F1410.
+func TestLongCopyReplacesAnOutdatedDefaultBeforeItsHeaders(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const byteCount = 10
+		backend := staleDefaultBackend{newMemoryBackend(), 3 * expectedKeepAliveInterval / 2 / byteCount, &atomic.Bool{}}
+		backend.buckets[testBucket] = map[string]memoryObject{"source": newMemoryObject(make([]byte, byteCount))}
+		options := testOptions
+		options.Vault = zeroKeyVault{}
+		connection := connectWithPipe(t, NewServer(backend, options))
+		head, _ := newCopyRequest("/bucket/key", nil).encodeRequest()
+		writeText(t, connection, head)
+		response := readResponse(timeoutReader{connection}, http.MethodPut)
+		require.NoError(t, response.err)
+		require.Contains(t, response.body, "<CopyObjectResult")
+		require.Equal(t, "AES256", response.header.Get("x-amz-server-side-encryption"))
+	})
 }
 
 // zeroKeyVault wraps every data key with the zero secret, and opens none.

@@ -6,6 +6,7 @@ import (
 	"io"
 	"math"
 	"strings"
+	"time"
 
 	"restripe/internal/base/datakey"
 	"restripe/internal/cluster/access"
@@ -195,6 +196,10 @@ func storeCopy(
 			return err
 		}
 		write := operation.buildWrite(source)
+		body.Reader = &defaultCheckingReader{
+			Reader: body.Reader, backend: backend, request: request,
+			assumed: write.Condition.IfDefaultEncryption, checkAt: time.Now().Add(defaultCheckDelay),
+		}
 		write.Body = body.AddChecksum(cmp.Or(operation.checksumAlgorithm, source.Checksum.Algorithm))
 		write.BeginCommit = announcement.beginCommit
 		version, err = putWithinQuota(backend, request, write)

@@ -1,7 +1,10 @@
 package objectapi
 
 import (
+	"context"
 	"errors"
+	"io"
+	"time"
 
 	"restripe/internal/base/datakey"
 	"restripe/internal/gateway/object"
@@ -31,6 +34,38 @@ func createDataKey(
 		key, err = request.Encryption.CreateKey(request.Context, policy)
 	}
 	return key, bucketDefault, err
+}
+
+const (
+	// defaultCheckDelay lets a copy start again before its headers are sent, which takes twice as long.
+	defaultCheckDelay   = 10 * time.Second
+	defaultCheckTimeout = 3 * time.Second
+)
+
+// defaultCheckingReader is the body of a copy that assumes a cached default encryption. Once checkAt has passed, it asks
+// the root once, and fails with metadata.ErrEncryptionChanged if that default is outdated. The commit would refuse it
+// too, but only after the response of a long copy has reported the encryption.
+type defaultCheckingReader struct {
+	io.Reader
+	backend Backend
+	request *exchange.Request
+	// assumed is nil after the check, and if the copy selects its own encryption.
+	assumed *datakey.Policy
+	checkAt time.Time
+}
+
+func (reader *defaultCheckingReader) Read(buffer []byte) (int, error) {
+	if assumed := reader.assumed; assumed != nil && time.Now().After(reader.checkAt) {
+		reader.assumed = nil
+		ctx, cancel := context.WithTimeout(reader.request.Context, defaultCheckTimeout)
+		defer cancel()
+		// Without an answer, the commit decides.
+		current, err := reader.backend.GetConfiguration(ctx, reader.request.Bucket)
+		if err == nil && current.Encryption != *assumed {
+			return 0, metadata.ErrEncryptionChanged.Errorf("the default encryption of the bucket has changed during the copy")
+		}
+	}
+	return reader.Reader.Read(buffer)
 }
 
 // addKeyChecks makes read verify and use the keys that headers allow.
