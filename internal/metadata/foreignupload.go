@@ -29,7 +29,7 @@ const (
 	// RepeatDecidedCompletion is a method of the home, for an upload of which the owner has neither a record nor a
 	// version. It returns the whole result of the completion, and requires release.Level5.
 	RepeatDecidedCompletion tablet.Method[CompleteUploadRequest, Object] = "metadata.RepeatDecidedCompletion"
-	// FindUndeliveredCompletion follows ErrUndecided, on the owner, and requires release.Level5. It returns the VersionID
+	// FindUndeliveredCompletion follows ErrUndecided, on any tablet, and requires release.Level5. It returns the VersionID
 	// of a commit in its outbox, which allows RepeatCompletion, or ErrNoSuchUpload for an abort, or else ErrUndecided.
 	FindUndeliveredCompletion tablet.Method[ContentAddress, VersionID] = "metadata.FindUndeliveredCompletion"
 	// ListForeignParts is ListParts on the home, without the ChecksumScheme.

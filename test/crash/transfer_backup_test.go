@@ -318,11 +318,17 @@ func TestRepeatedCompletionDoesNotWaitForABackup(t *testing.T) {
 	require.NoError(t, c.core.AbortMultipartUpload(c.ctx, c.bucket, "key", abortedID))
 	require.NoError(t, c.core.RemoveObject(c.ctx, c.bucket, "key", minio.RemoveObjectOptions{}))
 
-	repeated, err := completeUpload(completedID, minio.PutObjectOptions{})
-	require.NoError(t, err)
-	require.Equal(t, completed, repeated)
-	_, err = completeUpload(abortedID, minio.PutObjectOptions{})
-	require.Equal(t, "NoSuchUpload", minio.ToErrorResponse(err).Code)
+	requireFirstAnswers := func() {
+		repeated, err := completeUpload(completedID, minio.PutObjectOptions{})
+		require.NoError(t, err)
+		require.Equal(t, completed, repeated)
+		_, err = completeUpload(abortedID, minio.PutObjectOptions{})
+		require.Equal(t, "NoSuchUpload", minio.ToErrorResponse(err).Code)
+	}
+	requireFirstAnswers()
+	// The decisions stay in the outbox of the former owner.
+	c.moveBucket()
+	requireFirstAnswers()
 	_, err = suspension.Update.Call(c.ctx, c.client.Router, home, suspension.Request{Action: suspension.Renew})
 	require.NoError(t, err, "the suspension must have outlasted the repetitions")
 }
