@@ -35,8 +35,10 @@ func TestCollectionReportsFilesThatNodesCannotDelete(t *testing.T) {
 	c.putContent(markedKey, bytes.Repeat(marker, rowSize/len(marker)))
 	// A row of an open volume is punched when it is freed, whereas a sealed volume is deleted with its last row.
 	require.NoError(t, c.admin.FreeGarbage(c.ctx, true))
+	var refusesPunches atomic.Bool
+	refusesPunches.Store(true)
 	c.setShardInjector(func(operation memfs.Operation, _ string) error {
-		if operation == memfs.OperationRemove {
+		if operation == memfs.OperationRemove || operation == memfs.OperationPunch && refusesPunches.Load() {
 			return syscall.EPERM
 		}
 		return nil
@@ -45,6 +47,12 @@ func TestCollectionReportsFilesThatNodesCannotDelete(t *testing.T) {
 	require.NoError(t, c.admin.CollectGarbage(c.ctx, true))
 	require.NotEmpty(t, c.findMarker())
 	require.ErrorContains(t, c.admin.CheckErasure(c.ctx), syscall.EPERM.Error())
+
+	// F34: only the directory is immutable.
+	refusesPunches.Store(false)
+	require.NoError(t, c.admin.CollectGarbage(c.ctx, true))
+	require.ErrorContains(t, c.admin.CheckErasure(c.ctx), syscall.EPERM.Error())
+	require.Empty(t, c.findMarker())
 
 	c.setShardInjector(nil)
 	require.NoError(t, c.admin.CollectGarbage(c.ctx, true))
