@@ -33,13 +33,16 @@ Both cases are now [limits](../superblocks.md#limits), and that test requires th
 
 ## The argument for a disk that refuses to delete
 
-It awaits an independent check. The quarantine follows a loss beyond the tolerance, so only this case needs one.
+The quarantine follows a loss beyond the tolerance, so only this case needs one.
 
 1. A disk stores an acknowledged object, and then refuses every write, as after a remount as read-only. It still answers reads. The client deletes the object.
 2. Removing, punching, truncating and overwriting are all writes. No sequence of calls changes what that disk returns, so the bytes stay.
 3. Refusing the DELETE keeps the same bytes, and breaks guarantee 13 for one failed disk. Marking the node down would satisfy the words of guarantee 7, and would let `gc --wait` succeed while the bytes remain, which is the original bug.
 4. A key per version, erased from the metadata, would make the bytes useless, but not remove them. It cannot cover data that is already stored in plain text.
 
-So the most that any implementation can do is to name the node and fail `gc --wait`. The argument does not cover a file system that refuses `unlink` and accepts writes, such as one with an immutable directory: `Store.Delete` does not try to truncate the file then.
+So the most that any implementation can do is to name the node and fail `gc --wait`.
 
-An independent model-run review found that the argument holds for read-only disks. Where only `unlink` fails, the file could be truncated, which is not built.
+An independent model-run review found that the argument holds for read-only disks. It did not cover an immutable directory, where only `unlink` fails.
+
+**Fix of that case.** After `EPERM` or `EACCES`, `Store.Delete` punches the whole file, and still fails, so that the deletion is repeated and reported. A punch, unlike a truncation, is already ordered with the journal.
+Like every punch, it also empties hard links to the file. `TestCollectionReportsFilesThatNodesCannotDelete` required that the bytes stay if only removals fail. It now requires that while punches fail too, and their erasure afterwards.

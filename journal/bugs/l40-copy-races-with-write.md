@@ -15,4 +15,14 @@
 - **Still open.** A copy that loses every attempt gets 503. So does one that has sent its headers after 20 s, if the next attempt would contradict its `x-amz-copy-source-version-id` or its encryption. Blocking the writers instead would let one client hold a key for the length of a copy. `TestLongCopyOutlastsChangesOfItsSource` is expected to fail.
 - **Tests.** `TestCopyToSameKey/ConcurrentWrite`, `TestLongCopyReportsWhatItsLastAttemptHasStored`. Five assertions of `TestCopyToSameKey` required or allowed 503, and now require the answer of a copy that follows the other request.
 
-An independent model-run review has **refuted** the argument for a PUT that races with a change of the default encryption. A body of one row is still buffered, and can be encrypted again. A larger one could confirm the default when its first row is registered. Neither is built. A long copy gets the same 503.
+A PUT that races with a change of the default encryption is [fixed](f1372-f1410-missed-eviction-refuses-a-put.md), unless it loses every attempt.
+
+## Options for the remaining copies
+
+| Option | Why not |
+|---|---|
+| Finish with the encryption that the headers have reported | It would publish plaintext after a default has been acknowledged |
+| Finish with the new encryption or source, against the headers | That is the wrong answer of [F819](f819-long-copy-omits-encryption.md) |
+| Omit those headers from every long copy | The same, also without a race |
+| Put the copy before the write that has replaced its source | A listing between the two has shown that write without the copy |
+| Let a copy onto itself share its source's content | It would take one transaction, and so lose no race. Contents have one owner, so this needs reference counts in the collection and in transfers |
