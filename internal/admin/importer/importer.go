@@ -110,7 +110,10 @@ func Run(ctx context.Context, options Options) (Report, error) {
 	if options.VerifiesOnly {
 		visit = run.verifyKey
 	}
-	err = run.visitAllKeys(ctx, visit)
+	if err := run.visitAllKeys(ctx, visit); err != nil {
+		return run.report, err
+	}
+	err = run.visitDirectories(ctx, visit)
 	return run.report, err
 }
 

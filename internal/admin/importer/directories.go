@@ -1,0 +1,173 @@
+package importer
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"net/http"
+	"regexp"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// uploadsDirectory is a name that SeaweedFS omits from the listing of every directory.
+const uploadsDirectory = ".uploads/"
+
+var (
+	// hiddenDirectoryPattern matches the prefixes whose entries SeaweedFS lists only for a start-after within them.
+	hiddenDirectoryPattern = regexp.MustCompile(`(^|/)\.uploads/$|\.versions/$`)
+	// uploadPartsPattern matches the directory in which SeaweedFS keeps the parts of one multipart upload.
+	uploadPartsPattern = regexp.MustCompile(`^\.uploads/[0-9a-f_-]{36,}/$`)
+)
+
+// directoryWalk lists a source one directory at a time, and visits the keys that the target lacks. A recursive listing of
+// SeaweedFS skips uploadsDirectory, and may skip the entries that follow empty subdirectories.
+type directoryWalk struct {
+	*importer
+	visit keyVisitor
+	tasks *errgroup.Group
+	// isFlatNamespace ends the walk: the source has keys in a directory that a HEAD does not find, so it stores none.
+	isFlatNamespace atomic.Bool
+}
+
+func (run *importer) visitDirectories(ctx context.Context, visit keyVisitor) error {
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.SetLimit(run.options.Concurrency)
+	walk := &directoryWalk{importer: run, visit: visit, tasks: tasks}
+	tasks.Go(func() error { return walk.visitPrefix(ctx, run.options.Prefix) })
+	return tasks.Wait()
+}
+
+// visitPrefix visits the entries with prefix, and then the uploadsDirectory among them.
+func (walk *directoryWalk) visitPrefix(ctx context.Context, prefix string) error {
+	startAfter, entryCount, isHidden := "", 0, hiddenDirectoryPattern.MatchString(prefix)
+	if isHidden {
+		// SeaweedFS removes a final delimiter from start-after.
+		startAfter = prefix + "\x01"
+	}
+	for !walk.isFlatNamespace.Load() {
+		page, err := walk.source.fetchDirectoryPage(ctx, prefix, startAfter)
+		if err != nil {
+			return err
+		}
+		if err := walk.visitPage(ctx, prefix, page); err != nil {
+			return err
+		}
+		// SeaweedFS counts hidden entries against max-keys, and then answers with IsTruncated false. Its continuation token
+		// after a common prefix is within that subdirectory, so the next page starts after the name without the slash.
+		entries, lastName := page.listEntries(), startAfter
+		entryCount += len(entries)
+		for _, entry := range entries {
+			lastName = max(lastName, prefix+strings.TrimSuffix(entry.Key[len(prefix):], "/"))
+		}
+		if lastName == startAfter || !page.IsTruncated && 2*len(entries) < cmp.Or(page.MaxKeys, defaultMaxKeys) {
+			break
+		}
+		startAfter = lastName
+	}
+	hidden := prefix[:strings.LastIndexByte(prefix, '/')+1] + uploadsDirectory
+	// entryCount bounds the recursion in a store that answers a HEAD of any directory.
+	if !strings.HasPrefix(hidden, prefix) || isHidden && entryCount == 0 || walk.isFlatNamespace.Load() {
+		return nil
+	}
+	if isStored, err := walk.source.hasDirectory(ctx, hidden); err != nil || !isStored {
+		return err
+	}
+	return walk.visitPrefix(ctx, hidden)
+}
+
+func (walk *directoryWalk) visitPage(ctx context.Context, prefix string, page listingPage) error {
+	for _, directory := range page.CommonPrefixes {
+		isRepeated := directory == prefix || page.startAfter != "" && directory == page.startAfter+"/"
+		if isRepeated || uploadPartsPattern.MatchString(directory) {
+			continue
+		}
+		// Waiting for a free task could deadlock, because all of them may be ancestors of pending directories.
+		if task := func() error { return walk.visitSubdirectory(ctx, directory) }; !walk.tasks.TryGo(task) {
+			if err := task(); err != nil {
+				return err
+			}
+		}
+	}
+	if len(page.entriesByKey) == 0 {
+		return nil
+	}
+	copied, err := walk.target.fetchDirectoryPage(ctx, prefix, page.startAfter)
+	if err != nil {
+		return err
+	}
+	for _, key := range slices.Sorted(maps.Keys(page.entriesByKey)) {
+		if _, hasFailed := walk.failedKeys.Load(key); hasFailed || copied.entriesByKey[key] != nil {
+			continue
+		}
+		if err := walk.recordOutcome(ctx, key, walk.visitKeyIfMissing(ctx, key, newHistory(page.entriesByKey[key]))); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// visitSubdirectory lists after the HEAD, so that a directory that has been deleted does not set isFlatNamespace.
+func (walk *directoryWalk) visitSubdirectory(ctx context.Context, directory string) error {
+	if walk.isFlatNamespace.Load() {
+		return nil
+	}
+	isStored, err := walk.source.hasDirectory(ctx, directory)
+	if err != nil {
+		return err
+	}
+	if isStored {
+		return walk.visitPrefix(ctx, directory)
+	}
+	page, err := walk.source.fetchDirectoryPage(ctx, directory, "")
+	if len(page.listEntries()) > 0 {
+		walk.isFlatNamespace.Store(true)
+	}
+	return err
+}
+
+// visitKeyIfMissing takes the current version of a source's key, without its ID.
+func (walk *directoryWalk) visitKeyIfMissing(ctx context.Context, key string, current history) error {
+	if target, err := walk.target.fetchHistory(ctx, key); err != nil || target != nil {
+		return err
+	}
+	if walk.source.configuration.versioning == "" {
+		return walk.visit(ctx, keyPair{key: key, source: current})
+	}
+	pair, err := walk.fetchPair(ctx, key)
+	if err != nil {
+		return err
+	}
+	return walk.visitUnlistedKey(ctx, pair, walk.visit)
+}
+
+// hasDirectory reports whether a HEAD of directory succeeds. SeaweedFS answers it for all directories, S3 only for keys.
+func (b *bucket) hasDirectory(ctx context.Context, directory string) (bool, error) {
+	err := retryTransientErrors(ctx, func() error {
+		_, err := b.sendRequest(ctx, request{method: http.MethodHead, key: directory})
+		return err
+	})
+	if isTransient(err) {
+		return false, fmt.Errorf("read the directory %q of bucket %q: %w", directory, b.name, err)
+	}
+	return err == nil, nil
+}
+
+// fetchDirectoryPage returns one page of ListObjectsV2 with a delimiter, without the entries that lack prefix.
+func (b *bucket) fetchDirectoryPage(ctx context.Context, prefix, startAfter string) (page listingPage, err error) {
+	err = retryTransientErrors(ctx, func() (err error) {
+		page, err = b.fetchPage(ctx, listingQuery{prefix: prefix, delimiter: "/"}, listingPage{startAfter: startAfter})
+		return err
+	})
+	if err != nil {
+		return listingPage{}, fmt.Errorf("list the prefix %q of bucket %q: %w", prefix, b.name, err)
+	}
+	lacksPrefix := func(name string) bool { return !strings.HasPrefix(name, prefix) }
+	maps.DeleteFunc(page.entriesByKey, func(key string, _ []listedEntry) bool { return lacksPrefix(key) })
+	page.CommonPrefixes = slices.Compact(slices.DeleteFunc(page.CommonPrefixes, lacksPrefix))
+	return page, nil
+}

@@ -1,0 +1,128 @@
+package test
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/stretchr/testify/require"
+)
+
+// formatDirectoryListing answers a listing without the keys for which isHidden holds. Unlike formatListing, it applies
+// the delimiter of ListObjectsV2. A hidden key still has its common prefix, unless isHidden holds for that too.
+func (source *mockSource) formatDirectoryListing(query url.Values, isHidden func(key string) bool) string {
+	histories, prefix := source.histories, query.Get("prefix")
+	defer func() { source.histories = histories }()
+	source.histories = map[string][]*mockVersion{}
+	for key, history := range histories {
+		rest, hasPrefix := strings.CutPrefix(key, prefix)
+		if name, _, isNested := strings.Cut(rest, "/"); hasPrefix && isNested && query.Has("list-type") && query.Has("delimiter") {
+			key = prefix + name + "/"
+			history = []*mockVersion{{key: key, parts: [][]byte{}}}
+		}
+		if !isHidden(key) {
+			source.histories[key] = history
+		}
+	}
+	return source.formatListing(query)
+}
+
+// emulateDirectories makes the source answer a HEAD of each directory, and hide .uploads as SeaweedFS 4.18 does: only
+// a ListObjectsV2 whose prefix or start-after is within such a directory has its entries.
+func (source *mockSource) emulateDirectories() {
+	source.intercept = func(request *http.Request, response *httptest.ResponseRecorder) {
+		query, path := request.URL.Query(), strings.TrimPrefix(request.URL.Path, "/"+importSourceBucket+"/")
+		isInPath := func(key string) bool { return strings.HasPrefix(key, path) }
+		if isListing(request) {
+			response.Body = bytes.NewBufferString(source.formatDirectoryListing(query, func(key string) bool {
+				index := strings.LastIndex(key, ".uploads/")
+				if index < 0 {
+					return false
+				}
+				directory := key[:index] + ".uploads/"
+				isWithin := func(name string) bool { return strings.HasPrefix(name, directory) && name != directory }
+				return query.Has("versions") || !isWithin(query.Get("prefix")) && !isWithin(query.Get("start-after"))
+			}))
+		} else if strings.HasSuffix(path, "/") && path != "" && request.Method == http.MethodHead &&
+			slices.ContainsFunc(slices.Collect(maps.Keys(source.histories)), isInPath) {
+			*response = *httptest.NewRecorder()
+		}
+	}
+}
+
+// F1240, F1440.
+func TestImportFindsKeysThatRecursiveListingsHide(t *testing.T) {
+	hiddenKeys := []string{
+		".uploads/root", "d/.uploads/1", "d/.uploads/2", "d/.uploads/3", "d/.uploads/4/nested", "d/.uploads/4/.uploads/5",
+		"only/.uploads/key",
+	}
+	addKeys := func(run mockImport) {
+		run.order, run.pageSize = seaweedOrder, 2
+		run.emulateDirectories()
+		for _, key := range append([]string{"a", "b/1", "b-1/2", "c", "d/listed"}, hiddenKeys...) {
+			run.addVersion(key, "content of "+key)
+		}
+	}
+	runImportScenarios(t, []importScenario{
+		{"directories named .uploads", "", func(t *testing.T, run mockImport) {
+			addKeys(run)
+			run.requireSuccess("--prefix", "d/.up")
+			require.Len(t, run.fetchTarget(), 5)
+			require.EqualValues(t, 7, run.requireFailure("only/.uploads/key", "--verify").FailedKeyCount)
+			run.requireExactCopy()
+			run.addVersion("d/.uploads/2", "overwritten")
+			run.requireExactCopy()
+		}},
+		{"directories named .uploads, with versioning", minio.Enabled, func(t *testing.T, run mockImport) {
+			addKeys(run)
+			for _, flags := range [][]string{nil, {"--verify"}} {
+				var failedKeys []string
+				for _, failure := range run.requireFailure("but no version of it", flags...).Failures {
+					failedKeys = append(failedKeys, failure.Key)
+				}
+				require.ElementsMatch(t, hiddenKeys, failedKeys)
+			}
+		}},
+		{"parts of a multipart upload", "", func(t *testing.T, run mockImport) {
+			run.emulateDirectories()
+			run.addVersion(".uploads/"+strings.Repeat("a", 40)+"_"+strings.Repeat("0", 32)+"/0001.part", "part")
+			run.requireSuccess()
+			require.Empty(t, run.fetchTarget())
+		}},
+		{"key that every recursive listing skips", "", func(_ *testing.T, run mockImport) {
+			run.emulateDirectories()
+			answerDirectories := run.intercept
+			run.intercept = func(request *http.Request, response *httptest.ResponseRecorder) {
+				answerDirectories(request, response)
+				if query := request.URL.Query(); isListing(request) && !query.Has("delimiter") && query.Get("prefix") == "" {
+					response.Body = bytes.NewBufferString(
+						run.formatDirectoryListing(query, func(key string) bool { return key == "d/e/skipped" }))
+				}
+			}
+			run.addVersion("d/e/listed", "content")
+			run.addVersion("d/e/skipped", "content")
+			run.requireExactCopy()
+		}},
+		{"store without directories", "", func(t *testing.T, run mockImport) {
+			for index := range 50 {
+				run.addVersion(fmt.Sprint(index, "/key"), "content")
+			}
+			listingCount := 0
+			run.intercept = func(request *http.Request, response *httptest.ResponseRecorder) {
+				if query := request.URL.Query(); isListing(request) && query.Has("delimiter") {
+					listingCount++
+					response.Body = bytes.NewBufferString(run.formatDirectoryListing(query, func(string) bool { return false }))
+				}
+			}
+			run.requireSuccess("--concurrency", "1")
+			require.Equal(t, 2, listingCount, "expected listings of the root and of its first directory")
+		}},
+	})
+}
