@@ -110,6 +110,26 @@ func TestImportFindsKeysThatRecursiveListingsHide(t *testing.T) {
 			run.addVersion("d/e/skipped", "content")
 			run.requireExactCopy()
 		}},
+		{"directory with the name of an object", minio.Enabled, func(t *testing.T, run mockImport) {
+			for _, key := range []string{"host", "host-1", "host/", "other/"} {
+				run.addVersion(key, "content")
+			}
+			run.addVersion("host")
+			run.requireExactCopy()
+			// MinIO.
+			run.intercept = func(request *http.Request, response *httptest.ResponseRecorder) {
+				if strings.HasSuffix(request.URL.Query().Get("prefix"), "/.") {
+					replaceWithError(response, http.StatusBadRequest, "XMinioInvalidResourceName")
+				}
+			}
+			for _, flags := range [][]string{nil, {"--verify"}} {
+				failures := run.requireFailure("without the final slash", flags...).Failures
+				require.Len(t, failures, 1)
+				require.Equal(t, "host/", failures[0].Key)
+			}
+			run.addVersion("host/listed", "content")
+			run.requireExactCopy()
+		}},
 		{"store without directories", "", func(t *testing.T, run mockImport) {
 			for index := range 50 {
 				run.addVersion(fmt.Sprint(index, "/key"), "content")

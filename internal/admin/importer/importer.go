@@ -89,11 +89,16 @@ type importer struct {
 
 	// failedKeys keeps a key that both listings have from failing twice.
 	failedKeys sync.Map
+	// shadowedDirectories has the source's keys that are another of its keys with a final slash. It belongs to Run's goroutine.
+	shadowedDirectories map[string]bool
 }
 
 // Run returns an error only if it could not visit every key. The report has the failures of single keys and settings.
 func Run(ctx context.Context, options Options) (Report, error) {
-	run := &importer{options: options, report: Report{Failures: []Failure{}, SettingDifferences: []string{}}}
+	run := &importer{
+		options: options, report: Report{Failures: []Failure{}, SettingDifferences: []string{}},
+		shadowedDirectories: map[string]bool{},
+	}
 	var err error
 	if run.source, err = openBucket(options.Source, false); err != nil {
 		return run.report, err
@@ -113,7 +118,10 @@ func Run(ctx context.Context, options Options) (Report, error) {
 	if err := run.visitAllKeys(ctx, visit); err != nil {
 		return run.report, err
 	}
-	err = run.visitDirectories(ctx, visit)
+	if err := run.visitDirectories(ctx, visit); err != nil {
+		return run.report, err
+	}
+	err = run.reportShadowedDirectories(ctx)
 	return run.report, err
 }
 

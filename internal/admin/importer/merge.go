@@ -151,7 +151,11 @@ func (run *importer) visitListings(
 ) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.SetLimit(run.options.Concurrency)
+	var prefixKeys []string
 	err := mergeListings(listSource(ctx, prefix), listTarget(ctx, prefix), func(pair keyPair) {
+		if pair.source != nil {
+			prefixKeys = run.recordShadowedDirectory(prefixKeys, pair.key)
+		}
 		run.updateReport(func(report *Report) { report.ListedKey = pair.key })
 		tasks.Go(func() error {
 			keyErr := pair.listingErr
