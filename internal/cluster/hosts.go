@@ -14,14 +14,10 @@ import (
 	"restripe/internal/placement"
 )
 
-// GetPlacementNode describes the node to package placement. The names of a host or rack that is being renamed count
-// as one.
+// GetPlacementNode describes the node to package placement. The names of a host that is being renamed count as one.
 func (node Node) GetPlacementNode() placement.Node {
 	placed := node.NodeInfo.GetPlacementNode()
-	placed.Host, placed.Rack = cmp.Or(node.unifiedHost, placed.Host), node.GetRack()
-	if placed.Rack != node.Rack {
-		placed.RecordedRack = node.Rack
-	}
+	placed.Host, placed.JoinedRack = cmp.Or(node.unifiedHost, placed.Host), node.unifiedRack
 	return placed
 }
 

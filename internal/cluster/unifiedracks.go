@@ -11,9 +11,17 @@ import (
 	"restripe/internal/placement"
 )
 
-// GetRack returns the rack in which the node's shards count. It differs from the recorded one only while an
-// unconfirmed renaming or division makes several recorded racks one; see unifyRacks.
+// GetRack returns the node's joined rack. It differs from the recorded one only while an unconfirmed renaming or
+// division makes several recorded racks one; see unifyRacks. Planners compare layouts by placement.RankSlots instead.
 func (node Node) GetRack() string { return cmp.Or(node.unifiedRack, node.Rack) }
+
+// HasJoinedRacks reports whether GetRack makes any recorded racks one.
+func (current *Map) HasJoinedRacks() bool {
+	type key struct{}
+	return DeriveFromMembership(current, key{}, func() bool {
+		return len(current.SelectNodeIDs(func(node Node) bool { return node.unifiedRack != "" })) > 0
+	})
+}
 
 // rackPair has the recorded rack of a node and the rack in its file, in lower case.
 type rackPair struct{ recorded, configured string }

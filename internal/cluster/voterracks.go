@@ -21,7 +21,7 @@ func (racks VoterRacks) GetRack(node Node) string {
 // GetPlacementNode is Node.GetPlacementNode for a voter.
 func (racks VoterRacks) GetPlacementNode(node Node) placement.Node {
 	placed := node.GetPlacementNode()
-	placed.Rack = racks.GetRack(node)
+	placed.Rack, placed.JoinedRack = racks.GetRack(node), ""
 	return placed
 }
 

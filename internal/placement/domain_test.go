@@ -72,8 +72,8 @@ func TestSlotThatExceedsAJoinedRackKeepsTheRecordedRacks(t *testing.T) {
 	var kept, spares []Node
 	for index := range 25 {
 		node := Node{ID: uint64(index + 1), Rack: fmt.Sprint("r", index%5), Host: fmt.Sprint("h", index), FreeBytes: 1 << 30}
-		if node.Rack == "r1" {
-			node.Rack, node.RecordedRack = "r0", "r1"
+		if index%5 < 2 {
+			node.JoinedRack = "r0"
 		}
 		if index < 15 {
 			kept = append(kept, node)

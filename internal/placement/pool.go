@@ -103,7 +103,7 @@ func (pool *Pool) FillSlots(draw Draw, current []Node) (slots []Node, isPlaced b
 	}
 	merged := erasure.Profile{DataCount: draw.DataSlots, ParityCount: draw.Profile.ParityCount}
 	quality := Evaluate(draw.DataSlots, merged, slots)
-	return slots, quality.HasDistinctNodes && quality.IsRackTolerant
+	return slots, quality.HasDistinctNodes && quality.IsRackTolerant && !exceedsJoinedRack(draw.DataSlots, merged, slots)
 }
 
 // getMinSlotCount returns the least number of slots in any rack. It visits at most one rack more than there are slots.

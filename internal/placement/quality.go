@@ -16,8 +16,8 @@ type Node struct {
 	ID                 uint64
 	Rack, Host, Cohort string
 	FreeBytes          int64
-	// RecordedRack is empty unless Rack joins the node's own rack with others, and has another name.
-	RecordedRack string
+	// JoinedRack is empty unless unconfirmed names say that Rack and other racks are one. It then names their union.
+	JoinedRack string
 }
 
 // Quality says which failures every stripe of a profile survives.

@@ -6,8 +6,8 @@ import (
 )
 
 // Relocate returns a placement with distinct nodes in each stripe that is strictly better than request.Current,
-// or false if the candidates allow none. Distinct nodes outrank a larger GetToleratedDomain. The strict
-// improvement means that at most three successive calls succeed.
+// or false if the candidates allow none. Distinct nodes outrank a larger RankSlots. The strict
+// improvement means that at most four successive calls succeed.
 //
 // It keeps the parity slots and a maximal valid subset of each stripe, preferring low slots, which hold the most
 // bytes. The valid subsets of a stripe form a matroid, so that subset extends to a valid stripe if any does.
@@ -16,17 +16,19 @@ func Relocate(request Request) ([]Node, bool) {
 		return nil, false
 	}
 	before := Evaluate(request.DataSlots, request.Profile, request.Current)
-	if before.HasDistinctNodes && before.IsRackTolerant {
+	isRackTolerant := before.HasDistinctNodes && before.IsRackTolerant
+	if isRackTolerant && !exceedsJoinedRack(request.DataSlots, request.Profile, request.Current) {
 		return nil, false
 	}
-	slots, err := replaceConflicts(request, request.Profile.ParityCount)
+	replaceExcess := func(request Request) ([]Node, error) { return replaceConflicts(request, request.Profile.ParityCount) }
+	if slots, isTolerant := placeOverJoinedRacks(request, replaceExcess); isTolerant || isRackTolerant {
+		return slots, isTolerant
+	}
+	slots, err := replaceExcess(request)
 	if err == nil && Evaluate(request.DataSlots, request.Profile, slots).IsRackTolerant {
 		return slots, true
 	}
 	if !before.HasDistinctNodes || GetToleratedDomain(request.DataSlots, request.Profile, request.Current) == NodeDomain {
-		replaceExcess := func(relabelled Request) ([]Node, error) {
-			return replaceConflicts(relabelled, request.Profile.ParityCount)
-		}
 		if slots, isHostTolerant := placeOverHosts(request, replaceExcess); isHostTolerant {
 			return slots, true
 		}

@@ -33,19 +33,17 @@ type Request struct {
 // PlaceSlots fills the empty slots so that each stripe has distinct nodes, or fails with ErrTooFewNodes. Among
 // such placements it prefers, in this order:
 //
-//  1. at most ParityCount chunks of each stripe in a rack, or else in a recorded rack, or else on a host;
+//  1. at most ParityCount chunks of each stripe in a joined rack, or else in a rack, or else on a host;
 //  2. the fewest slots that share a node, so that a later merge moves nothing;
 //  3. at most ParityCount slots of the volume in a rack;
 //  4. new nodes from one cohort: Cohort, else that of most kept nodes, else one drawn by free space;
 //  5. an even spread over racks;
 //  6. nodes drawn at random, weighted by FreeBytes.
 func PlaceSlots(request Request) ([]Node, error) {
-	slots, err := placeOverRacks(request)
-	if err == nil && !Evaluate(request.DataSlots, request.Profile, slots).IsRackTolerant {
-		if spread, isTolerant := placeOverRecordedRacks(request); isTolerant {
-			return spread, nil
-		}
+	if slots, isTolerant := placeOverJoinedRacks(request, placeOverRacks); isTolerant {
+		return slots, nil
 	}
+	slots, err := placeOverRacks(request)
 	if err == nil && GetToleratedDomain(request.DataSlots, request.Profile, slots) == NodeDomain {
 		if spread, isHostTolerant := placeOverHosts(request, placeOverRacks); isHostTolerant {
 			return spread, nil

@@ -64,11 +64,14 @@ func (selector *volumeSelector) searchAllNodes(
 	}
 }
 
-// placeUnderPolicy returns the widest write profile that survives the loss of FailureDomain, and its slots.
+// placeUnderPolicy returns the widest write profile that survives the loss of FailureDomain, and its slots. A
+// narrower one that has GetTargetRank precedes one that lacks it.
 func (selector *volumeSelector) placeUnderPolicy(
 	writable []cluster.Node, cohort string, policy erasure.Profile, volumeIndex uint64,
 ) (erasure.Profile, []placement.Node, error) {
 	domain := selector.clusterMap.FailureDomain
+	var widestProfile erasure.Profile
+	var widestSlots []placement.Node
 	for _, profile := range cluster.ListWriteProfiles(policy) {
 		request := selector.newPlacementRequest(writable, cohort, profile)
 		if len(request.Candidates) < selector.clusterMap.GetWriteNodeCount(policy) ||
@@ -76,9 +79,19 @@ func (selector *volumeSelector) placeUnderPolicy(
 			continue
 		}
 		slots, err := placement.PlaceVolume(request, volumeIndex)
-		if err == nil && placement.GetToleratedDomain(request.DataSlots, profile, slots) >= domain {
+		if err != nil {
+			continue
+		}
+		rank := placement.RankSlots(request.DataSlots, profile, slots)
+		if rank >= selector.clusterMap.GetTargetRank() {
 			return profile, slots, nil
 		}
+		if rank >= domain && widestSlots == nil {
+			widestProfile, widestSlots = profile, slots
+		}
+	}
+	if widestSlots != nil {
+		return widestProfile, widestSlots, nil
 	}
 	return policy, nil, selector.newPlacementError(writable, policy, domain)
 }

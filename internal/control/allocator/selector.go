@@ -159,7 +159,7 @@ func (selector *volumeSelector) reserveFromRotation() (reservation volumeapi.Res
 }
 
 // selectUsableVolumes drops the volumes that cannot take a row with the required protection, those that a wave or a
-// collection has outdated, and those that are narrower or share nodes between slots although a new volume would not.
+// collection has outdated, and those whose getLayoutCost is above that of a new volume.
 func (selector *volumeSelector) selectUsableVolumes(open []volumemeta.Volume) []volumemeta.Volume {
 	getNewCost := sync.OnceValue(func() int {
 		profile, nodes, err := selector.placeVolume(0)
@@ -184,12 +184,17 @@ func (selector *volumeSelector) isOutdated(volume *volumemeta.Volume) bool {
 			volume.Profile.ParityCount != selector.clusterMap.FitProfile(selector.Profile).ParityCount
 }
 
-// getLayoutCost orders layouts by how much narrower than their policy they are, and then by whether slots share a node.
-// It is 0 for a layout that is neither.
+// getLayoutCost orders layouts by whether they exceed a joined rack, then by how much narrower than their policy they
+// are, and then by whether slots share a node. It is 0 for a layout that does none of that.
 func (selector *volumeSelector) getLayoutCost(profile erasure.Profile, nodes []topology.NodeID) int {
 	cost := 2 * max(0, selector.getPolicyProfile(nodes).DataCount/profile.DataCount-1)
 	if len(slices.Compact(slices.Sorted(slices.Values(nodes)))) < len(nodes) {
 		cost++
+	}
+	clusterMap, dataSlots := selector.clusterMap, len(nodes)-profile.ParityCount
+	if clusterMap.HasJoinedRacks() &&
+		placement.RankSlots(dataSlots, profile, clusterMap.ListPlacementNodes(nodes)) < clusterMap.GetTargetRank() {
+		cost += 2 * dataSlots
 	}
 	return cost
 }

@@ -89,8 +89,8 @@ func (p *placer) preferOwnCohort(
 	before := placement.Evaluate(p.Code.DataSlots, merged, placed)
 	after := placement.Evaluate(p.Code.DataSlots, merged, retried)
 	if before.HasDistinctNodes && !after.HasDistinctNodes || before.IsRackTolerant && !after.IsRackTolerant ||
-		placement.GetToleratedDomain(p.Code.DataSlots, profile,
-			retried) < placement.GetToleratedDomain(p.Code.DataSlots, profile, placed) {
+		placement.RankSlots(p.Code.DataSlots, profile,
+			retried) < placement.RankSlots(p.Code.DataSlots, profile, placed) {
 		return placed
 	}
 	return retried

@@ -59,8 +59,8 @@ func planDrainMove(offered *placer, vacated []int) Step {
 		}
 	}
 	step := beginDrain(view, slots)
-	if step.Action != Wait || placement.GetToleratedDomain(view.Code.DataSlots, view.Profile,
-		slots) >= view.Map.GetToleratedDomain(&view.Volume) {
+	if step.Action != Wait || placement.RankSlots(view.Code.DataSlots, view.Profile,
+		slots) >= view.Map.RankVolume(&view.Volume) {
 		return step
 	}
 	// A parity slot needs a node without a data slot. If that node's rack or host has ParityCount chunks of a stripe,

@@ -99,10 +99,10 @@ func (p *placer) replaceSlots(class qos.Class, profile erasure.Profile, vacated 
 	if err != nil {
 		return p.placeOnSmallerNodes(class, profile, vacated, err)
 	}
-	domain := placement.GetToleratedDomain(p.Code.DataSlots, profile, placed)
-	if domain < p.Map.GetToleratedDomain(&p.Volume) {
+	domain := placement.RankSlots(p.Code.DataSlots, profile, placed)
+	if domain < p.Map.RankVolume(&p.Volume) {
 		retried, err := p.placeOnSmallerNodes(class, profile, vacated, placement.ErrTooFewNodes)
-		if err == nil && placement.GetToleratedDomain(p.Code.DataSlots, profile, retried) > domain &&
+		if err == nil && placement.RankSlots(p.Code.DataSlots, profile, retried) > domain &&
 			p.hasCapacityForMovedSlots(class, profile, retried) {
 			placed = retried
 		}

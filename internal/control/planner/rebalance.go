@@ -178,7 +178,8 @@ func newRackSpreadCheck(view *volumeView) (weakensRackSpread func(slots []placem
 		clear(used[view.Usage.GetMaxUsedSlots():view.Code.DataSlots])
 		return [2]int{
 			placement.GetMaxRackChunkCount(view.Code.DataSlots, profile, used),
-			placement.GetMaxRackChunkCount(view.Code.DataSlots, profile, placement.RelabelRecordedRacks(used)),
+			placement.GetMaxRackChunkCount(view.Code.DataSlots, profile,
+				placement.RelabelAsRacks(used, placement.JoinedRackDomain)),
 		}
 	}
 	getLimits := sync.OnceValue(func() map[erasure.Profile][2]int {

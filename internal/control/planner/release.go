@@ -10,7 +10,7 @@ import (
 	"restripe/internal/placement"
 )
 
-// The release rule: dropping shards must not make the loss of a further host or rack fatal, up to Map.FailureDomain.
+// The release rule: dropping shards must not make the loss of a further host or rack fatal, up to Map.GetTargetRank.
 // Nodes that are down or lost count, because they may return. See journal/fit-and-release.md.
 
 // domainID identifies one host or rack.
@@ -32,7 +32,7 @@ func CheckRelease(clusterMap *cluster.Map, volume, next *volumemeta.Volume) erro
 	}
 	after := filterRecoverableShards(clusterMap, next.ListCommittedShards())
 	before := slices.Concat(after, filterRecoverableShards(clusterMap, dropped))
-	for kind := clusterMap.GetToleratedDomain(next) + 1; kind <= clusterMap.FailureDomain; kind++ {
+	for kind := clusterMap.RankVolume(next) + 1; kind <= clusterMap.GetTargetRank(); kind++ {
 		for _, domain := range listFatalDomains(clusterMap, volume.Code.DataSlots, after, kind) {
 			if canDecodeWithoutDomain(clusterMap, volume.Code.DataSlots, before, domain) {
 				return errkind.Conflict.Errorf("volume %s needs its retiring shards to survive the loss of %s %s",
@@ -46,7 +46,7 @@ func CheckRelease(clusterMap *cluster.Map, volume, next *volumemeta.Volume) erro
 // listDisplacedShards returns the retiring shards that stay although the current layout is complete: those that
 // CheckRelease requires, and listDisplacedByRepair. It releases the shards of draining nodes first.
 func listDisplacedShards(volume *volumemeta.Volume, clusterMap *cluster.Map) []volumemeta.Shard {
-	if len(volume.Retiring) == 0 || clusterMap.SurvivesFailureDomain(volume) {
+	if len(volume.Retiring) == 0 || clusterMap.HasTargetRank(volume) {
 		return nil
 	}
 	originals := listDisplacedByRepair(volume, clusterMap)
@@ -70,10 +70,10 @@ func filterRecoverableShards(clusterMap *cluster.Map, shards []volumemeta.Shard)
 	})
 }
 
-// CanDecodeWithoutAnyRack reports whether shards decode every live row of a volume after the loss of any one rack.
+// CanDecodeWithoutAnyRack reports whether shards decode every live row of a volume after the loss of any joined rack.
 func CanDecodeWithoutAnyRack(clusterMap *cluster.Map, state *volumemeta.VolumeState, shards []volumemeta.Shard) bool {
 	usedSlots := max(1, state.Usage.GetMaxUsedSlots())
-	return len(shards) > 0 && len(listFatalDomains(clusterMap, usedSlots, shards, placement.RackDomain)) == 0
+	return len(shards) > 0 && len(listFatalDomains(clusterMap, usedSlots, shards, placement.JoinedRackDomain)) == 0
 }
 
 // listFatalDomains returns the domains of shards without which the others do not decode a row of usedSlots.

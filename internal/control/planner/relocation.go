@@ -14,7 +14,7 @@ func decideRelocation(view *volumeView) Step {
 	slots := view.listSlots()
 	quality := placement.Evaluate(view.Code.DataSlots, view.Profile, slots)
 	if slices.ContainsFunc(view.Shards, view.isUnhealthy) ||
-		quality.HasDistinctNodes && view.Map.SurvivesFailureDomain(&view.Volume) {
+		quality.HasDistinctNodes && view.Map.HasTargetRank(&view.Volume) {
 		return Step{}
 	}
 	if original, isBetter := findOriginalSlots(view); isBetter && isRelocationUseful(view, &view.Volume, original) {
@@ -43,8 +43,8 @@ func isRelocationUseful(view *volumeView, volume *volumemeta.Volume, slots []pla
 	if !placement.Evaluate(view.Code.DataSlots, view.Profile, view.Map.ListSlots(volume)).HasDistinctNodes {
 		return true
 	}
-	return min(view.Map.FailureDomain, placement.GetToleratedDomain(view.Code.DataSlots, view.Profile,
-		slots)) > view.Map.GetToleratedDomain(volume)
+	return min(view.Map.GetTargetRank(), placement.RankSlots(view.Code.DataSlots, view.Profile,
+		slots)) > view.Map.RankVolume(volume)
 }
 
 // beginRelocation copies shards to other nodes within the bandwidth of repair. It restores no lost shard, so it must

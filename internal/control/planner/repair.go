@@ -163,5 +163,5 @@ func getPlannedDomain(view *volumeView, operation *volumemeta.Operation) placeme
 			slots[slot] = view.Map.Nodes[entry.Node].GetPlacementNode()
 		}
 	}
-	return placement.GetToleratedDomain(view.Code.DataSlots, operation.Profile, slots)
+	return placement.RankSlots(view.Code.DataSlots, operation.Profile, slots)
 }

@@ -26,9 +26,9 @@ func GetToleranceWithout(
 	return GetFaultTolerance(clusterMap, state)
 }
 
-// IsRackTolerant reports whether each stripe of a volume survives the loss of any one rack.
+// IsRackTolerant reports whether each stripe of a volume survives the loss of any joined rack.
 func IsRackTolerant(clusterMap *cluster.Map, volume *volumemeta.Volume) bool {
-	return placement.Evaluate(volume.Code.DataSlots, volume.Profile, clusterMap.ListSlots(volume)).IsRackTolerant
+	return clusterMap.RankVolume(volume) == placement.JoinedRackDomain
 }
 
 func newPlanShards(shards []volumemeta.Shard) []erasure.Shard {

@@ -12,24 +12,24 @@ import (
 	"restripe/internal/placement"
 )
 
-// checkTargetPlacement requires FailureDomain of a merge, and of any other conversion if the volume survives it now.
+// checkTargetPlacement requires GetTargetRank of a merge, and of any other conversion if the volume has it now.
 func checkTargetPlacement(view *volumeView, target erasure.Profile, slots []placement.Node) error {
 	if !placement.Evaluate(view.Code.DataSlots, target, slots).HasDistinctNodes {
 		return view.newPlacementError("too few nodes with free space: %s needs %d", target,
 			target.DataCount+target.ParityCount)
 	}
 	if lowersTolerance(view.Profile, target) {
-		return checkFailureDomain(view, target, slots, view.Map.FailureDomain)
+		return checkFailureDomain(view, target, slots, view.Map.GetTargetRank())
 	}
 	return checkFailureDomain(view, target, slots,
-		min(view.Map.FailureDomain, view.Map.GetToleratedDomain(&view.Volume)))
+		min(view.Map.GetTargetRank(), view.Map.RankVolume(&view.Volume)))
 }
 
 // checkFailureDomain refuses slots on which profile tolerates a smaller domain than minDomain.
 func checkFailureDomain(
 	view *volumeView, profile erasure.Profile, slots []placement.Node, minDomain placement.Domain,
 ) error {
-	if placement.GetToleratedDomain(view.Code.DataSlots, profile, slots) < minDomain {
+	if placement.RankSlots(view.Code.DataSlots, profile, slots) < minDomain {
 		return view.newPlacementError("too few %ss: %s would not survive the loss of a %[1]s", minDomain, profile)
 	}
 	return nil
@@ -45,12 +45,14 @@ func checkMovedSlots(view *volumeView, slots []placement.Node, profiles ...erasu
 			return view.newPlacementError("too few other nodes with free space: %s needs %d", profile,
 				profile.DataCount+profile.ParityCount)
 		}
-		if view.Map.FailureDomain == placement.RackDomain && before.IsRackTolerant && !after.IsRackTolerant {
+		if view.Map.FailureDomain == placement.RackDomain && before.IsRackTolerant &&
+			placement.RankSlots(view.Code.DataSlots, profile, slots) <
+				placement.RankSlots(view.Code.DataSlots, profile, current) {
 			return view.newPlacementError("too few other racks: %s would not survive the loss of a rack", profile)
 		}
 	}
 	return checkFailureDomain(view, view.Profile, slots,
-		min(view.Map.FailureDomain, view.Map.GetToleratedDomain(&view.Volume)))
+		min(view.Map.GetTargetRank(), view.Map.RankVolume(&view.Volume)))
 }
 
 func checkPendingShards(view *volumeView, operation *volumemeta.Operation) error {

@@ -272,7 +272,7 @@ func listChangedNodes(previous, current *cluster.Map) map[topology.NodeID]bool {
 	for id, node := range current.Nodes {
 		old := previous.Nodes[id]
 		if old.State != node.State || old.Epoch != node.Epoch || old.GetRack() != node.GetRack() ||
-			old.Cohort != node.Cohort || old.Intent != node.Intent ||
+			old.Rack != node.Rack || old.Cohort != node.Cohort || old.Intent != node.Intent ||
 			old.GetPlacementNode().Host != node.GetPlacementNode().Host {
 			changed[id] = true
 		}

@@ -128,7 +128,7 @@ func (summary *volumeSummary) addBacklogs(clusterMap *cluster.Map, state volumem
 	if isDegraded || isRepairing || step.Action == planner.Retire && state.RetiringProfile == nil ||
 		planner.AwaitsRepairStep(state, clusterMap) {
 		summary.repair.AddVolume(state.ID, step.OmitBlockedConversion())
-	} else if !clusterMap.SurvivesFailureDomain(&state.Volume) && !clusterMap.NeedsLostNodes(state.Profile) {
+	} else if !clusterMap.HasTargetRank(&state.Volume) && !clusterMap.NeedsLostNodes(state.Profile) {
 		summary.repair.AddVolume(state.ID, describeUnprotectedVolume(clusterMap, state.Profile, step))
 	}
 	if state.Verified.Epoch < clusterMap.ScrubEpoch || state.Verified.IsPartial {

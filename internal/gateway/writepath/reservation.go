@@ -54,6 +54,8 @@ type heldReservation struct {
 	receivedAt time.Time
 	// policy is the profile that the cohorts of the volume had at receivedAt.
 	policy erasure.Profile
+	// hadTargetRank is Map.HasTargetRank at receivedAt. It is false if the allocator could not satisfy the joined racks.
+	hadTargetRank bool
 	// checkedMap is the latest map under which isUsable has held. It is weak, because an idle pool would keep it alive.
 	checkedMap weak.Pointer[cluster.Map]
 }
@@ -71,8 +73,9 @@ func (held *heldReservation) isUsable(clusterMap *cluster.Map) bool {
 		return true
 	}
 	isUnhealthy := func(entry volumemeta.Shard) bool { return !clusterMap.IsShardHealthy(entry) }
-	if slices.ContainsFunc(held.Volume.Shards, isUnhealthy) || !clusterMap.SurvivesFailureDomain(&held.Volume) ||
-		held.isOutdated(clusterMap) {
+	isProtected := clusterMap.HasTargetRank(&held.Volume) ||
+		!held.hadTargetRank && clusterMap.SurvivesFailureDomain(&held.Volume)
+	if slices.ContainsFunc(held.Volume.Shards, isUnhealthy) || !isProtected || held.isOutdated(clusterMap) {
 		return false
 	}
 	held.checkedMap = weak.Make(clusterMap)
@@ -117,12 +120,14 @@ func (pool *reservationPool) takeBlocks(
 	}
 	pool.cluster.SyncMapForVolume(ctx, &reservation.Volume)
 	blocks := consumeBlocks(&reservation, blockCount)
-	policy := pool.cluster.GetMap().GetPolicyProfile(reservation.Volume.ListSlotNodes())
+	clusterMap := pool.cluster.GetMap()
+	policy := clusterMap.GetPolicyProfile(reservation.Volume.ListSlotNodes())
+	hadTargetRank := clusterMap.HasTargetRank(&reservation.Volume)
 	pool.mutex.Lock()
 	defer pool.mutex.Unlock()
 	unused := pool.unused[key]
 	pool.unused[key] = append(unused[max(0, len(unused)+1-maxReservations):],
-		&heldReservation{Reservation: reservation, receivedAt: time.Now(), policy: policy})
+		&heldReservation{Reservation: reservation, receivedAt: time.Now(), policy: policy, hadTargetRank: hadTargetRank})
 	return &reservation.Volume, blocks, nil
 }
 

@@ -75,7 +75,8 @@ func TestNewHostCountsInARenamedRack(t *testing.T) {
 			current := f.GetMap()
 			require.Empty(t, listConflictIDs(current))
 			require.Equal(t, cluster.NodeUp, current.Nodes[91].State)
-			require.Equal(t, current.Nodes[1].GetPlacementNode().Rack, current.Nodes[91].GetPlacementNode().Rack)
+			require.Equal(t, current.Nodes[1].GetPlacementNode().GetDomainName(placement.JoinedRackDomain),
+				current.Nodes[91].GetPlacementNode().GetDomainName(placement.JoinedRackDomain))
 			require.Equal(t, 2, current.CountLargestRack([]topology.Peer{{ID: 1}, {ID: 91}}))
 		}
 	}
