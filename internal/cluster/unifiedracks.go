@@ -116,15 +116,20 @@ func (current *Map) preventsWrites(joined map[string]string) bool {
 // preventsPlacement reports whether racks of rackSizes have nodeCount nodes with at most rackLimit in each, and no longer
 // have them once joined is applied.
 func preventsPlacement(rackSizes map[string]int, joined map[string]string, nodeCount, rackLimit int) bool {
-	separateCount, joinedCount, joinedSizes := 0, 0, map[string]int{}
+	return countPlaceableNodes(rackSizes, joined, rackLimit) < nodeCount &&
+		nodeCount <= countPlaceableNodes(rackSizes, nil, rackLimit)
+}
+
+// countPlaceableNodes returns how many nodes racks of rackSizes have with at most rackLimit in each rack of joined.
+func countPlaceableNodes(rackSizes map[string]int, joined map[string]string, rackLimit int) (nodeCount int) {
+	joinedSizes := map[string]int{}
 	for rack, size := range rackSizes {
-		separateCount += min(size, rackLimit)
 		joinedSizes[cmp.Or(joined[rack], rack)] += size
 	}
 	for _, size := range joinedSizes {
-		joinedCount += min(size, rackLimit)
+		nodeCount += min(size, rackLimit)
 	}
-	return joinedCount < nodeCount && nodeCount <= separateCount
+	return nodeCount
 }
 
 // HasTooFewConfiguredRacks reports whether unconfirmed racks are ignored, because no write or no tablet could be placed

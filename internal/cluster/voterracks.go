@@ -2,21 +2,23 @@ package cluster
 
 import (
 	"cmp"
+	"maps"
+	"slices"
+	"strings"
 
 	"restripe/internal/base/release"
+	"restripe/internal/base/topology"
 	"restripe/internal/placement"
 )
 
-// VoterRacks maps the results of Node.GetRack that count as one rack for voters to the least of them.
+// VoterRacks maps the recorded racks that count as one rack for voters to the least of them.
 //
 // A storage node with an unconfirmed move counts as down. A metadata server cannot, because the confirmation needs the
 // root. Its two racks count as one instead, for voters only, which is safe whichever of them it is in.
 type VoterRacks map[string]string
 
 // GetRack returns the rack in which a voter on node counts.
-func (racks VoterRacks) GetRack(node Node) string {
-	return cmp.Or(racks[node.GetRack()], node.GetRack())
-}
+func (racks VoterRacks) GetRack(node Node) string { return cmp.Or(racks[node.Rack], node.Rack) }
 
 // GetPlacementNode is Node.GetPlacementNode for a voter.
 func (racks VoterRacks) GetPlacementNode(node Node) placement.Node {
@@ -40,31 +42,60 @@ func (current *Map) GetVoterRacks() VoterRacks {
 	})
 }
 
-// joinServerRacks joins the racks of the metadata servers whose files name the same rack.
+// joinServerRacks joins the racks of Node.GetRack, and those of the metadata servers whose files name the same rack.
+// A join that leaves fewer voters within GetVoterRackLimit costs a cold start without a recorded rack. It is then
+// returned only if a tablet could otherwise lose its quorum with one configured rack.
 func (current *Map) joinServerRacks() map[string]string {
 	if current.FormatVersion < release.Level5 {
 		return nil
 	}
-	joined, firstRacks := hostUnion{}, map[string]string{}
+	joined, rackMembers := hostUnion{}, map[string][]string{}
+	for _, node := range current.Nodes {
+		joined.joinNames(node.Rack, node.GetRack())
+	}
+	serverCount := 0
 	for _, node := range current.ListMetadataNodes() {
 		if pair := node.getRackPair(); pair != (rackPair{}) {
-			firstRacks[pair.configured] = cmp.Or(firstRacks[pair.configured], node.GetRack())
-			joined.joinNames(firstRacks[pair.configured], node.GetRack())
+			rackMembers[pair.configured] = append(rackMembers[pair.configured], node.Rack)
+			joined.joinNames(rackMembers[pair.configured][0], node.Rack)
+			serverCount++
 		}
 	}
-	return joined.resolveNames()
+	joined.resolveNames()
+	fullCount, rackLimit, rackSizes := current.GetFullVoterCount(), current.GetVoterRackLimit(), current.countServersByRack()
+	if countPlaceableNodes(rackSizes, joined, rackLimit) >= min(fullCount, countPlaceableNodes(rackSizes, nil, rackLimit)) {
+		return joined
+	}
+	for _, racks := range rackMembers {
+		if 2*len(racks) >= min(fullCount, serverCount) && slices.Min(racks) != slices.Max(racks) {
+			return joined
+		}
+	}
+	return nil
+}
+
+// countServersByRack returns the number of permanent metadata servers in each recorded rack.
+func (current *Map) countServersByRack() map[string]int {
+	rackSizes := map[string]int{}
+	for _, node := range current.ListMetadataNodes() {
+		if node.IsPermanent() {
+			rackSizes[node.Rack]++
+		}
+	}
+	return rackSizes
 }
 
 // preventsVoters reports whether GetMinVoterCount voters can survive the loss of a rack only if joined is not applied.
 func (current *Map) preventsVoters(joined map[string]string) bool {
-	if len(joined) == 0 {
-		return false
+	return len(joined) > 0 &&
+		preventsPlacement(current.countServersByRack(), joined, current.GetMinVoterCount(), current.GetMinVoterCount()/2)
+}
+
+// ListConfiguredRackSizes returns the number of voters in each rack that their files name.
+func (current *Map) ListConfiguredRackSizes(voters []topology.Peer) []int {
+	voterCounts := map[string]int{}
+	for _, voter := range voters {
+		voterCounts[strings.ToLower(current.Nodes[voter.ID].getConfiguredRack())]++
 	}
-	rackSizes := map[string]int{}
-	for _, node := range current.ListMetadataNodes() {
-		if node.IsPermanent() {
-			rackSizes[node.GetRack()]++
-		}
-	}
-	return preventsPlacement(rackSizes, joined, current.GetMinVoterCount(), current.GetMinVoterCount()/2)
+	return slices.Collect(maps.Values(voterCounts))
 }

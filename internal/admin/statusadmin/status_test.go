@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/admin/describe"
+	"restripe/internal/base/release"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
@@ -116,13 +117,19 @@ func TestLastKnownUnreadableDataIsNoCurrentOutage(t *testing.T) {
 func listVoterWarnings(racks string) []string { return buildVoterStatus(racks).Warnings }
 
 // buildVoterStatus returns the status of a tablet that has a voter for each letter of racks.
-func buildVoterStatus(racks string) *Status {
-	delta := cluster.Delta{Config: &cluster.Config{Settings: metadata.NewDefaultSettings()}}
+func buildVoterStatus(racks string) *Status { return buildUnconfirmedVoterStatus(racks, racks, 0) }
+
+// buildUnconfirmedVoterStatus is buildVoterStatus for servers whose files have configuredRacks.
+func buildUnconfirmedVoterStatus(racks, configuredRacks string, level release.Level) *Status {
+	delta := cluster.Delta{Config: &cluster.Config{Settings: metadata.NewDefaultSettings(), FormatVersion: level}}
 	for index, rack := range racks {
 		info := cluster.NodeInfo{
 			ID: topology.NodeID(index + 1), Rack: string(rack), Roles: []config.Role{config.RoleMetadata},
 		}
-		delta.Nodes = append(delta.Nodes, cluster.Node{NodeInfo: info, State: cluster.NodeUp})
+		node := cluster.Node{NodeInfo: info, State: cluster.NodeUp}
+		info.Rack = configuredRacks[index : index+1]
+		node.SetInfo(info)
+		delta.Nodes = append(delta.Nodes, node)
 	}
 	clusterMap, membership := new(cluster.Map).ApplyDelta(delta), replicaset.Membership{Tablet: 1}
 	for _, node := range clusterMap.Nodes {
@@ -137,6 +144,15 @@ func TestTabletIsDegradedUntilItsVotersSurviveARack(t *testing.T) {
 	for racks, isExpected := range map[string]bool{"aaabbbcccddd": false, "aaaaaabbbccc": true, "aaaabbbb": false} {
 		problems := strings.Join(buildVoterStatus(racks).Problems, "; ")
 		require.Equal(t, isExpected, strings.Contains(problems, "tablet 1 awaits a change of its voters"), racks)
+	}
+}
+
+// F1431. The servers count in their recorded racks, on which the tablet survives the loss of each.
+func TestTabletIsDegradedIfAConfiguredRackHasItsQuorum(t *testing.T) {
+	for configuredRacks, isExpected := range map[string]bool{"aabbbbcccddd": false, "zzzzzzzzzzzz": true} {
+		status := buildUnconfirmedVoterStatus("aaabbbcccddd", configuredRacks, release.Level5)
+		require.Equal(t, isExpected, strings.Contains(strings.Join(status.Problems, "; "),
+			"tablet 1 would not survive the loss of an unconfirmed rack"), configuredRacks)
 	}
 }
 

@@ -60,7 +60,8 @@ func getColdStartToleranceByRacks(clusterMap *cluster.Map) int {
 		if entry.IsChanging() {
 			continue
 		}
-		rackSizes := slices.Collect(maps.Values(clusterMap.CountVotersByRack(entry.Members)))
+		rackSizes := slices.AppendSeq(clusterMap.ListConfiguredRackSizes(entry.Members),
+			maps.Values(clusterMap.CountVotersByRack(entry.Members)))
 		tolerance = min(tolerance, replica.GetColdStartTolerance(len(entry.Members), rackSizes...))
 	}
 	return tolerance
@@ -136,14 +137,19 @@ func (status *Status) addVoterRackWarning(clusterMap *cluster.Map, memberships [
 				voters = append(voters, member.Peer)
 			}
 		}
-		if !clusterMap.SurvivesRackLoss(voters) {
+		switch {
+		case !clusterMap.SurvivesRackLoss(voters):
 			status.NotRackTolerantTabletCount++
 			if clusterMap.SurvivesRackLoss(voterplan.PlanMembers(clusterMap, voters)) {
 				status.addProblem("tablet %d awaits a change of its voters, and would not survive the loss of a rack "+
 					"until then", membership.Tablet)
 			}
-		} else if !hasRackAwareRecovery(clusterMap) &&
-			clusterMap.CountLargestRack(voters) > replica.GetToleratedStaleCount(len(voters)) {
+		case hasRackAwareRecovery(clusterMap) && 2*slices.Max(clusterMap.ListConfiguredRackSizes(voters)) >= len(voters):
+			status.NotRackTolerantTabletCount++
+			status.addProblem("tablet %d would not survive the loss of an unconfirmed rack: correct the nodes' files, "+
+				"or run `restripe node confirm`", membership.Tablet)
+		case !hasRackAwareRecovery(clusterMap) &&
+			clusterMap.CountLargestRack(voters) > replica.GetToleratedStaleCount(len(voters)):
 			exposedCount++
 		}
 	}

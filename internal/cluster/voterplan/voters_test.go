@@ -332,11 +332,11 @@ func TestNodesThatAreLostForARackConflictStayRootWitnesses(t *testing.T) {
 	}
 }
 
-// F1290. configured has the rack in each server's file.
+// F1290, F1431. configured has the rack in each server's file.
 func TestVotersSurviveARackUnderBothNames(t *testing.T) {
 	const recorded = "aaabbbcccddd"
 	for configured, expectedCount := range map[string]int{
-		recorded: 12, "bbbbbbcccddd": 11, "aabbbbcccddd": 11, "aazbbbcccddd": 12, "zzzzzzzzzzzz": 12,
+		recorded: 12, "bbbbbbcccddd": 11, "aabbbbcccddd": 12, "aazbbbcccddd": 12, "zzzzzzzzzzzz": 12,
 	} {
 		recordedMap, peers := newRackMap(recorded)
 		configuredMap, _ := newRackMap(configured)
