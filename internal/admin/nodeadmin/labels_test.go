@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/base/errkind"
+	"restripe/internal/base/release"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
@@ -21,6 +22,8 @@ func TestConfirmationIncludesTheWholeRenamedRack(t *testing.T) {
 		"renamed racks":           {[]string{"ay", "ay", "bz"}, []topology.NodeID{1, 2}, nil},
 		"divided rack":            {[]string{"ay", "ay", "az", "aa"}, []topology.NodeID{1, 2}, nil},
 		"moves into another rack": {[]string{"ab", "ab", "aa", "aa", "bb", "bb"}, []topology.NodeID{1}, nil},
+		"moves of half a rack":    {[]string{"ab", "aa", "bb"}, []topology.NodeID{1}, nil},
+		"rack with another name":  {[]string{"ab", "ab", "bb"}, []topology.NodeID{1, 2}, nil},
 		"selected cohort":         {[]string{"ay!", "ay"}, []topology.NodeID{1, 2}, nil},
 		"unselected cohort":       {[]string{"ay", "ay!"}, nil, errkind.Conflict},
 	} {
@@ -34,8 +37,11 @@ func TestConfirmationIncludesTheWholeRenamedRack(t *testing.T) {
 			}
 			nodes = append(nodes, node)
 		}
-		confirmed, err := addRenamedRackNodes(new(cluster.Map).ApplyDelta(cluster.Delta{Nodes: nodes}), nodes[:1])
-		require.ErrorIs(t, err, test.expectedErr, name)
-		require.ElementsMatch(t, test.expectedIDs, cluster.ListNodeIDs(confirmed), name)
+		for _, level := range []release.Level{release.Level5 - 1, release.Level5} {
+			delta := cluster.Delta{Config: &cluster.Config{FormatVersion: level}, Nodes: nodes}
+			confirmed, err := addRenamedRackNodes(new(cluster.Map).ApplyDelta(delta), nodes[:1])
+			require.ErrorIs(t, err, test.expectedErr, "%s, level %d", name, level)
+			require.ElementsMatch(t, test.expectedIDs, cluster.ListNodeIDs(confirmed), "%s, level %d", name, level)
+		}
 	}
 }
