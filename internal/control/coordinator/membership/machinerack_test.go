@@ -82,6 +82,19 @@ func TestNewHostCountsInARenamedRack(t *testing.T) {
 	}
 }
 
+// F1382.
+func TestNewHostJoinsADividedRackUnderItsRecordedName(t *testing.T) {
+	labels := cluster.NodeLabels{Rack: "hall1-r0", Cohort: "c0"}
+	f := newMachineFixture(t, release.Level5, wideHostProfile, 5, 4)
+	f.editNodes(func(node *cluster.Node) { node.UnconfirmedLabels = &labels }, 1)
+	current := f.addDisk(func(info *cluster.NodeInfo) {
+		info.Address, info.Machine, info.Rack = getHostAddress(10, 91), 77, labels.Rack
+	})
+	require.Empty(t, listConflictIDs(current))
+	require.Equal(t, cluster.NodeUp, current.Nodes[91].State)
+	require.ElementsMatch(t, []topology.NodeID{1, 91}, cluster.ListNodeIDs(current.ListRenamedRackNodes(current.Nodes[91])))
+}
+
 // F1186. The other nodes are still recorded as up, as after a cold start.
 func TestRebootKeepsTheHostCount(t *testing.T) {
 	f := newMachineFixture(t, release.Level5, narrowHostProfile, 2, 9)
