@@ -56,6 +56,7 @@ A second model-run review read the changes, and ran nine of the tests once. It f
 | L65 | Shared writes in a layout without spare nodes |
 | K38 | Only two rounds of faults per basis |
 
-Another review found `TestConfirmationIncludesTheWholeRenamedRack` weaker, which has dropped a layout.
+Another review found `TestConfirmationIncludesTheWholeRenamedRack` weaker, which had dropped a layout. It has that layout again, and runs at levels 4 and 5.
+The layout is now a renaming, so both nodes are confirmed instead of one. Two others check that a move confirms only the selected node.
 
 `TestDrainIsBlockedWithTheReason` had called only `DecideWithoutConversion`. It runs `Decide` from an open volume again. A lack of space now prevents the split, which a pause no longer does.

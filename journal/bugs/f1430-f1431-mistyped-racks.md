@@ -1,15 +1,24 @@
-# F1430, F1431: mistyped racks refuse requests after a further fault (open)
+# F1430, F1431: mistyped racks refused requests after a further fault
 
-- **Found by** a model-run test of the fixes of [F1220](f1220-one-name-for-all-racks.md) and [F1290](f1290-unconfirmed-move-of-metadata-servers.md).
+- **Found by** a model-run test of the fixes of [F1220](f1220-one-name-for-all-racks.md) and [F1290](f1290-unconfirmed-move-of-metadata-servers.md). 275d141b passes both scripts.
 
-| ID | Symptom | Cause |
-|---|---|---|
-| F1430 | Five of six racks had restarted with one name. With one node of the sixth down, every PUT got 503 | `preventsWrites` accepts a join on which 3+3 fits exactly, and counts nodes that are down |
-| F1431 | One server's file named another rack. Its tablets shrank to 11 voters, and a cold start without a rack waited, also with the file corrected | F1290's fix joins both racks for voters, and 11 voters start without only 2 |
+| ID | Symptom | Cause | Fix |
+|---|---|---|---|
+| F1430 | Five of six racks had restarted with one name. With one node of the sixth down, every PUT got 503 | A write had to survive a joined rack, and only 3+3 on all nodes of the sixth did | A write requires only the recorded racks, and [prefers the joined ones](f1460-f1461-joined-racks-in-moves.md) |
+| F1431 | One server's file named another rack. Its tablets shrank to 11 voters, and a cold start without a rack waited, also with the file corrected | Both racks were joined for voters, although neither name gave a rack half of them | Racks are joined for voters only if as many fit within the rack limit as before, or if a configured rack would have half of them |
 
-275d141b passes both scripts. F1290's fix stays, because its outage needed only a rack's loss, and no cold start.
+`status` now also counts the voters by their configured racks, for the loss of a rack and for the cold start.
 
-This is the fourth series of bugs from acting on unconfirmed racks, after L9, F1180 to F1187, F1220, F1290, F1382 and F1432. A typing error and a real move give the same map, so each rule that is safe for one costs availability in the other.
-Two designs were not tried: refusing to start a node whose rack differs from its record until `node confirm`, and keeping the recorded racks while `status` is degraded and stop checks refuse.
+- **Cost.** If the files are right and the usable nodes span too few joined racks for 3+3, writes are acknowledged without that protection, as in F1220. `status` is degraded until they are relocated.
+- **Tests.** `TestWriteThatFitsNoJoinedRacksUsesTheRecordedOnes` and `TestTabletIsDegradedIfAConfiguredRackHasItsQuorum`. `TestVotersSurviveARackUnderBothNames` now expects 12 voters instead of 11 after one server's move. Both scripts pass.
 
-- **Tests.** `test/openbugs/testdata/machines/f1430_*.py` and `f1431_*.py`, expected failures.
+## The remainder of F1431 (open)
+
+A cold start without a rack still waits in two cases. In each, a real move gives the same map, and would otherwise cost more.
+
+| Case | Why it stays |
+|---|---|
+| The wrong file is still there | The recovery sees a rack of 4 voters, all of whose disks may be old. Trusting the record could lose writes |
+| The files put half of the servers in one rack, so that the tablets have 11 voters | After a real move, the loss of that rack would take the quorum of the root, which was F1290 |
+
+`test/openbugs/testdata/machines/f1431_*.py` is an expected failure for the first.

@@ -2,12 +2,10 @@
 """Promise: guarantees 13 and 14. With 12 metadata servers, at most 3 in a rack, a cold start without one rack needs no operator.
 
 Trigger: 12 metadata servers in 4 racks. The file of m1 names rack r1 instead of r0 by mistake; no server has moved.
-`wait healthy` succeeds. All nodes then lose power, the file is corrected, and all nodes except those of rack r3 start again.
-Requests get 503, whose message advises `declare-lost --risk-losing-writes`. --keep-wrong-file omits the correction.
+`wait healthy` succeeds. All nodes then lose power, and all nodes except those of rack r3 start again.
+Requests get 503, whose message advises `declare-lost --risk-losing-writes`. With --correct-file first, it passes.
 Control: the file of m1 is correct.
-Cause: since the fix of F1290, Map.GetVoterRacks joins r0 and r1, and getTargetVoterCount shrinks each tablet to 11 voters.
-GetColdStartTolerance(11) is 2. With --keep-wrong-file the code before that fix fails too, because getRecoveryRack
-makes r1 a rack of 4 voters.
+Cause: getRecoveryRack makes r1 a rack of 4 voters, all of whose disks may be old, so the recovery needs 10 replies.
 """
 from harness import *
 
@@ -27,7 +25,7 @@ time.sleep(15)
 cluster.run_admin("wait", "healthy", "--timeout", "30s")
 print(cluster.run_admin("status").stdout[:1200])
 cluster.kill_nodes(*cluster.addresses)
-if "--keep-wrong-file" not in sys.argv:
+if "--correct-file" in sys.argv:
     cluster.set_config("m1", rack="r0")
 absent_names = [name for name, rack in cluster.racks.items() if rack == "r3"]
 cluster.start_nodes(*(name for name in cluster.addresses if name not in absent_names))
