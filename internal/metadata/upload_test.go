@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/base/errkind"
+	"restripe/internal/base/knownbug"
 	"restripe/internal/metadata/bucketmeta"
 	"restripe/internal/shard"
 )
@@ -197,6 +198,7 @@ func TestRepeatedCompletionFindsNoncurrentVersion(t *testing.T) {
 	f.collectGarbage(getFutureTime())
 	_, err = f.completeUpload(upload, part)
 	require.ErrorIs(t, err, ErrNoSuchUpload)
+	knownbug.ExpectFailure(t, "K12", err)
 }
 
 func TestRepeatedCompletionSucceedsAfterOverwrites(t *testing.T) {

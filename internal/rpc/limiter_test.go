@@ -399,6 +399,26 @@ func TestCapIncludesControlTrafficOfHalfTheCap(t *testing.T) {
 	})
 }
 
+// Half of the senders stall with granted bursts in their sockets, for longer than the receiver reserves those. Whether a
+// stall holds a burst depends on the order of the turns, which differs between runs.
+func TestCapHoldsAtAReceiverAfterALongStall(t *testing.T) {
+	const runCount, delay = 500, 200 * time.Millisecond
+	var violation error
+	for index := 0; index < runCount && violation == nil; index++ {
+		runNetwork(t, 9, lowCapBytes, func(_ *testing.T, network *simulatedNetwork) {
+			for _, node := range network.nodes[1:] {
+				node.extraDelay.Store(int64(node.index%2) * int64(delay))
+				network.startFlows(qos.ClassConversion, node.index, 0)
+			}
+			time.Sleep(2*time.Second + time.Duration(index%20)*37*time.Millisecond)
+			network.resumeTime.Store(time.Now().Add(3 * time.Second).UnixNano())
+			maxBytes := slices.Max(measureWindows(5, &network.nodes[0].received)[0])
+			violation = knownbug.CheckMaximum("the bytes received in a second", maxBytes, lowCapBytes)
+		})
+	}
+	knownbug.ExpectFailure(t, "K32", violation)
+}
+
 // The slowest second depends on the order of the turns, which differs between runs.
 func TestStalledPeersLeaveMostOfALowCap(t *testing.T) {
 	const limit, runCount = 2_500_000, 10

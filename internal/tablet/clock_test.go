@@ -2,6 +2,7 @@ package tablet
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 
 	"restripe/internal/base/clock"
 	"restripe/internal/base/errkind"
+	"restripe/internal/base/knownbug"
 	"restripe/internal/base/topology"
 	"restripe/internal/rpc/rpctest"
 	"restripe/internal/tablet/replica"
@@ -197,6 +199,28 @@ func TestTimeIsUnconfirmedWhileTwoMachinesDisagree(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The monotonic clocks of both machines keep running, and so could tell which wall clock has stepped.
+func TestTimeOutlastsAStepOnOneOfTwoMachines(t *testing.T) {
+	t.Parallel()
+	var skewHours atomic.Int64
+	readTime := func(machine clock.MachineID) time.Time {
+		return time.Now().Add(time.Duration(int64(machine)*skewHours.Load()) * time.Hour)
+	}
+	readWitnessTime := func(machine clock.MachineID) (time.Time, bool) { return readTime(machine), true }
+	host, membership := startHostWithMachines(t, []clock.MachineID{0, 0}, 2, readTime, readWitnessTime)
+	isApplied := func() bool {
+		isApplied, _ := host.sampler.sampleClocks(membership)
+		return isApplied
+	}
+	require.Eventually(t, isApplied, time.Minute, clockRetryInterval)
+	skewHours.Store(1)
+	var violation error
+	if !isApplied() {
+		violation = errors.New("the host has no confirmed time after a step of the other machine's clock")
+	}
+	knownbug.ExpectFailure(t, "L42", violation)
 }
 
 func TestMachineWithoutAReferenceTakesNoStepWhileAnotherIsUp(t *testing.T) {
