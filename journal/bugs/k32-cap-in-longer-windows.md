@@ -29,3 +29,4 @@ This argument awaits an independent check. It uses that a byte which has been se
 The argument shows that some limit of each kind is needed. It does not show that the thresholds (two thirds, 8%, 256 KiB/s) are the best: while steady control traffic is under the cap, a slower wave could keep it. That was [tried](../cap-accounting.md#control-traffic), and let clients stop a repair and `convert pause` time out.
 
 An independent model-run review found that the first two points hold. The third overlooks a fix, which is not built: the sender could abort its socket when its grant expires.
+It needs a timer for each burst that inspects the socket, and each abort fails the transfer on that connection, whose bytes are sent again. `TestCapHoldsAtAReceiverAfterALongStall` is an expected failure.

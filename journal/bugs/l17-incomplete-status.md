@@ -7,4 +7,5 @@
 - **Test.** `TestStatusAndSweepsFindTheOnlyServerThatReachesANode`.
 - **Cost.** That probe visits the nodes and servers once more.
 - **Open.** The site runs had no broken links, so their incomplete calls remain, and were not measured again. Nodes that are silent and not yet down are unknown for 4 to 6 s, and a stalled root misses any deadline.
-  The report names each unknown, and no decision uses it.
+  The report names each unknown, and no decision uses it. Two of those three calls fell into the rack's loss. A complete answer within 2 s would then have to call silent nodes up or down without evidence.
+  `l17_status_is_incomplete_in_a_rack_loss.py` in `test/openbugs` is an expected failure.

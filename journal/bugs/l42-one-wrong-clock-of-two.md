@@ -16,3 +16,4 @@ So every rule that writes is wrong in one of the histories, and the refusal stay
 [Two machines](../two-machines.md) has the design and its tests.
 
 An independent model-run review found that the argument holds after a boot. It overlooks two fixes, which are not built: two running machines can identify a step of one clock by comparing their monotonic clocks, and a permanent deletion of an unlocked version could use the later time.
+The first needs the monotonic clock in each reading, which is a change of the protocol. `TestTimeOutlastsAStepOnOneOfTwoMachines` is an expected failure.
