@@ -94,6 +94,8 @@ type Environment struct {
 	// FailedActions have just failed on the volume, the latest last. Any other step precedes them, so that they starve
 	// none.
 	FailedActions []Action
+	// isClassifying skips the searches that change only Step.Next; see Classify.
+	isClassifying bool
 }
 
 func (environment Environment) hasWriteFailure(id topology.NodeID) bool {
@@ -142,7 +144,7 @@ func Decide(state volumemeta.VolumeState, environment Environment) Step {
 
 func decideWithoutOperation(view *volumeView, conversionRule rule) Step {
 	return selectRule(view, decideDiscard, decideRepair, decideAudit, decidePunch, decideTrim, decideDecode,
-		decideDrain, decideRelocation, decideRetireOfCopies, conversionRule, decideRetire, decideScrub)
+		decideDrainWithMargin, decideRelocation, decideRetireOfCopies, conversionRule, decideRetire, decideScrub)
 }
 
 // DecideWithoutConversion returns the step of a sealed volume that ends its operation and begins no conversion. It
@@ -201,6 +203,7 @@ func Classify(state volumemeta.VolumeState, environment Environment) Step {
 	if state.IsSealed && state.Operation == nil && slices.ContainsFunc(state.Shards, needsRebuild) {
 		return Step{Action: Begin, Class: qos.ClassRepair}
 	}
+	environment.isClassifying = true
 	return Decide(state, environment)
 }
 
