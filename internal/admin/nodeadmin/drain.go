@@ -277,7 +277,8 @@ type DrainPlan struct {
 	StoredBytes  int64       `json:"stored_bytes"`
 	ReplicaCount int         `json:"replica_count"`
 	// CopiedBytesByCohort is what the other nodes of each cohort would receive. It includes the shards that must move
-	// with those of Nodes, and omits the volumes that cannot move or are moving already. It is incomplete if many cannot.
+	// with those of Nodes, and the growth of the splits that must precede the moves. It omits the volumes that cannot move
+	// or are moving already, and is incomplete if many cannot.
 	CopiedBytesByCohort map[string]int64 `json:"copied_bytes_by_cohort"`
 	DestinationCount    int              `json:"destination_count"`
 	// DurationSeconds is estimated from the repair cap and the rates of the disks.
@@ -299,8 +300,9 @@ func newDrainPlan(
 		plan.StoredBytes += node.StoredBytes
 		plan.ReplicaCount += node.ReplicaCount
 	}
+	selectedIDs := selected.listIDs()
 	for id, byteCount := range copied {
-		if byteCount > 0 {
+		if byteCount > 0 && !slices.Contains(selectedIDs, id) {
 			plan.CopiedBytesByCohort[selected.Nodes[id].Cohort] += byteCount
 			plan.DestinationCount++
 		}

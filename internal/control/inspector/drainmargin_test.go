@@ -133,3 +133,26 @@ func TestDrainUsesTheMarginOfItsOnlyEquivalentTarget(t *testing.T) {
 		subtractFreeBytes(draining.Map, replacementID, f.shardBytes)
 	}
 }
+
+// F1510: four racks cannot hold 12+3, so each volume first adds a shard to each of its three parity nodes.
+func TestDrainCheckSumsTheGrowthOfItsSplits(t *testing.T) {
+	const volumeCount = 20
+	drainingIDs := []topology.NodeID{1, 2, 3}
+	for freeShardCount, isExpected := range map[int64]bool{volumeCount / 2: false, 2 * volumeCount: true} {
+		f := newDrainFixture(t, controltest.NewRackMap(12, 3, 3, 3, 3, 3), volumeCount, rand.New(rand.NewPCG(1, 1)),
+			func(topology.NodeID) int64 { return volumeCount + freeShardCount })
+		// All volumes have their parity on the same nodes, and only those are short of space.
+		for index := range f.states {
+			for slot := range f.states[index].Shards {
+				f.states[index].Shards[slot].Node = topology.NodeID(1 + slot%5*3 + slot/5)
+			}
+		}
+		parityIDs := f.states[0].ListSlotNodes()[f.states[0].Code.DataSlots:]
+		f.environment.Map = f.environment.Map.PreviewNodes(f.environment.Map.ListServingStorage(), func(node *cluster.Node) {
+			if !slices.Contains(parityIDs, node.ID) {
+				node.FreeBytes = 10 * volumeCount * f.shardBytes
+			}
+		})
+		require.Equal(t, isExpected, f.isDrainAccepted(drainingIDs...), "%d free shards", freeShardCount)
+	}
+}

@@ -22,19 +22,29 @@ func subtractFreeBytes(preview *cluster.Map, id topology.NodeID, byteCount int64
 	}
 }
 
-// planDrain subtracts the copies of the returned step from the free space in draining, so that later volumes cannot use
-// it again.
+// planDrain subtracts the copies of the returned step, and the growth of a conversion that must precede it, from the
+// free space in draining, so that later volumes cannot use it again.
 func planDrain(preview *reporting.Preview, state volumemeta.VolumeState, draining planner.Environment) planner.Step {
 	if preview.IsDrainTruncated() {
 		return planner.Step{}
+	}
+	takeFreeBytes := func(id topology.NodeID, byteCount int64) {
+		preview.CopiedBytes[id] += byteCount
+		subtractFreeBytes(draining.Map, id, byteCount)
 	}
 	step := planner.PlanDrain(state, draining)
 	// The nodes have already subtracted the leases of a move in progress.
 	if step.Action == planner.Begin && !state.Operation.IsMove() {
 		for _, pending := range step.Next.Operation.Pending {
-			byteCount := state.Usage.GetStoredBytes(pending.Role)
-			preview.CopiedBytes[pending.Node] += byteCount
-			subtractFreeBytes(draining.Map, pending.Node, byteCount)
+			takeFreeBytes(pending.Node, state.Usage.GetStoredBytes(pending.Role))
+		}
+	}
+	// The same holds for a conversion in progress.
+	if step.Err == nil && !draining.Map.CanPlaceProfile(state.Profile) && state.GetConversion() == nil {
+		for id, change := range planner.ListSpaceChanges(&state, draining.Map.GetTargetProfile(&state.Volume), false) {
+			if _, exists := draining.Map.Nodes[id]; exists && change.WrittenBytes > change.FreedBytes {
+				takeFreeBytes(id, change.WrittenBytes-change.FreedBytes)
+			}
 		}
 	}
 	return step

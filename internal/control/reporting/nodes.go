@@ -111,7 +111,7 @@ type Preview struct {
 	MinTolerance int
 	// OpenCount is the number of volumes on the nodes that still take writes.
 	OpenCount int
-	// CopiedBytes is what a drain writes to each node for the volumes that are not in Refusals.
+	// CopiedBytes is what a drain and its splits add to each node for the volumes that are not in Refusals.
 	CopiedBytes NodeBytes
 }
 
