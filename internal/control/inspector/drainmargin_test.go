@@ -153,6 +153,14 @@ func TestDrainCheckSumsTheGrowthOfItsSplits(t *testing.T) {
 				node.FreeBytes = 10 * volumeCount * f.shardBytes
 			}
 		})
-		require.Equal(t, isExpected, f.isDrainAccepted(drainingIDs...), "%d free shards", freeShardCount)
+		preview, draining := reporting.NewPreview(), f.newDrainEnvironment(drainingIDs...)
+		var step planner.Step
+		for _, state := range f.states {
+			step = planDrain(preview, state, draining)
+		}
+		require.Equal(t, isExpected, !step.IsBlocked, "%d free shards", freeShardCount)
+		if step.IsBlocked {
+			require.ErrorContains(t, step.Err, "its conversion to 6+3 cannot begin: no space")
+		}
 	}
 }

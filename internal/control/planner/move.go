@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"fmt"
 	"slices"
 
 	"restripe/internal/base/qos"
@@ -22,6 +23,10 @@ func PlanDrain(state volumemeta.VolumeState, environment Environment) Step {
 	}
 	conversion := decideConversion(view)
 	if conversion.Action != Begin {
+		if conversion.Err != nil {
+			step.Err = fmt.Errorf("%w, and its conversion to %s cannot begin: %w", step.Err,
+				view.Map.GetTargetProfile(&view.Volume), conversion.Err)
+		}
 		return step
 	}
 	view.Volume = *commitOperation(conversion.Next)
