@@ -6,3 +6,4 @@
 - **Fix.** The target stays listed before its replacement. The commit keeps the replacement, and after an abort of any kind `decideDiscard` or the next operation drops it. The script then measured 1.01 times the minimum.
 - **Tests.** `TestEveryEndOfAMoveKeepsTheProgressOfAHeldSplit`, `TestSimulationWithMovesAtLevel5`.
 - **Cost.** The partly built shard keeps its space until the move ends. An earlier binary could build both entries of a role as one operation's targets, so this needs level 5. Below it, a completed move keeps the progress, and an aborted one loses it.
+- **Expected failure.** `TestCancelledDrainKeepsTheProgressOfAHeldSplitBelowLevel5`.

@@ -6,3 +6,4 @@
 - **Fix.** A rebalance skips the nodes on which the volume's conversion adds a slot. A drain first tries the other nodes of the volume's cohort. The script then measured 1.01 times the minimum.
 - **Tests.** `TestDrainAvoidsTheTargetOfAHeldConversion`, `TestRebalanceAvoidsTheTargetOfAHeldConversion`.
 - **Cost.** A drain without another node still takes that one, and a repair may always do so.
+- **Expected failure.** `TestRepairAvoidsTheTargetOfAHeldConversion`.

@@ -10,4 +10,4 @@
 
 A drain that has no spare node still waits, which is a [limit](../superblocks.md#limits).
 
-An independent check has **refuted** the argument that no fix is possible: a split to the profile that fits without the dead node is safe whether or not it returns. A manual `convert --to 6+3` unblocked the drain within a second. The drain does not do that by itself yet.
+An independent check has **refuted** the argument that no fix is possible: a split to the profile that fits without the dead node is safe whether or not it returns. A manual `convert --to 6+3` unblocked the drain within a second. The drain does not do that by itself yet: `TestDrainWithoutASpareNodeFinishesBesideALostNode` is the expected failure.

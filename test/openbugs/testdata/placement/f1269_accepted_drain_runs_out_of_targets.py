@@ -2,6 +2,7 @@
 """Promise: a drain that lacks space is refused, and an accepted one finishes.
 
 Trigger: 3 of 20 nodes of unequal capacity are drained, after just enough deletions for the check to pass.
+The drain is so short that it fills the margins of its targets before the map has their free space.
 The placement is random, so the script repeats that in new clusters. Control: half as much data.
 """
 from harness import *
