@@ -41,20 +41,22 @@ func (editor Editor) UpdateNode(node, next cluster.Node) {
 		next.Mounts.Directory == node.Mounts.Directory && next.Machine == node.Machine {
 		return
 	}
-	editor.RevokeReplacedCertificate(node.NodeInfo, next.NodeInfo)
+	editor.RevokeReplacedCertificate(node, next.NodeInfo)
+	next.KeepOwnCertificate(node)
 	editor.PutNode(next)
 }
 
-// RevokeReplacedCertificate revokes the certificate of former if next has the same name and a certificate with other
-// roles. deploy issues that one, but cannot reach the cluster. Nothing is revoked if either certificate has another
-// name, or a third node has it, as after an exchange of disks or a copy of the wrong file.
-func (editor Editor) RevokeReplacedCertificate(former, next cluster.NodeInfo) {
-	serials := []rpc.SerialNumber{former.CertificateSerial, next.CertificateSerial}
-	if serials[0] == serials[1] || slices.Contains(serials, "") || next.Name != former.Name ||
-		former.HasForeignCertificate() || next.HasForeignCertificate() ||
-		slices.Equal(former.ListCertificateRoles(), next.ListCertificateRoles()) {
+// RevokeReplacedCertificate revokes the own certificate of former if next has the same name and a certificate with
+// other roles. deploy issues that one, but cannot reach the cluster. Nothing is revoked if the certificate of next has
+// another name, or a third node has either, as after an exchange of disks or a copy of the wrong file.
+func (editor Editor) RevokeReplacedCertificate(former cluster.Node, next cluster.NodeInfo) {
+	replaced := former.GetOwnCertificate()
+	if replaced == nil || next.CertificateSerial == replaced.Serial || next.CertificateSerial == "" ||
+		next.Name != former.Name || next.HasForeignCertificate() ||
+		slices.Equal(replaced.Roles, next.ListCertificateRoles()) {
 		return
 	}
+	serials := []rpc.SerialNumber{replaced.Serial, next.CertificateSerial}
 	for _, nodes := range []map[topology.NodeID]cluster.Node{editor.Nodes, editor.changes.nodes} {
 		for id, other := range nodes {
 			if slices.Contains(serials, other.CertificateSerial) && id != former.ID && id != next.ID &&
@@ -68,7 +70,7 @@ func (editor Editor) RevokeReplacedCertificate(former, next cluster.NodeInfo) {
 	if slices.Contains(changed.RevokedSerials.ListSerials(), next.CertificateSerial) {
 		return
 	}
-	changed.RevokedSerials = changed.RevokedSerials.AddSerials(former.CertificateSerial)
+	changed.RevokedSerials = changed.RevokedSerials.AddSerials(replaced.Serial)
 	editor.PutConfig(changed)
 }
 

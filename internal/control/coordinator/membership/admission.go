@@ -126,7 +126,10 @@ func ClaimName(editor mapstore.Editor, holders map[string]cluster.Node, info clu
 			replaced.FormerIntent = holder.Intent
 		}
 		editor.UpdateNode(holder, replaced)
-		editor.RevokeReplacedCertificate(holder.NodeInfo, info)
+		editor.RevokeReplacedCertificate(holder, info)
+		if info.HasForeignCertificate() {
+			node.Name, node.LastOwnCertificate = holder.Name, holder.GetOwnCertificate()
+		}
 	}
 	node.Intent, node.FormerIntent = cmp.Or(node.Intent, node.FormerIntent), cluster.NodeIntent{}
 	next := mapstore.ApplyInfo(node, info)

@@ -12,7 +12,7 @@ import (
 	"restripe/internal/rpc"
 )
 
-// L33, F1081, F1381.
+// L33, F1081, F1381, F1462.
 func TestChangeOfRolesRevokesTheReplacedCertificate(t *testing.T) {
 	storage, gateway := []config.Role{config.RoleStorage}, []config.Role{config.RoleGateway}
 	both := []config.Role{config.RoleStorage, config.RoleGateway}
@@ -54,6 +54,20 @@ func TestChangeOfRolesRevokesTheReplacedCertificate(t *testing.T) {
 			{serial: "b", roles: storage, surplusRoles: gateway, holder: "third"},
 			{serial: "a", roles: storage, holder: "first", isRestart: true},
 		}, ""},
+		"loss with two wrong files": {[]report{
+			{serial: "a", roles: both, holder: "first"}, {serial: "b", roles: storage, holder: "third", isRestart: true},
+			{serial: "other", roles: storage, surplusRoles: gateway, holder: "second"},
+			{serial: "c", roles: storage, holder: "first", isRestart: true},
+		}, "a"},
+		"rotation with a wrong file": {[]report{
+			{serial: "a", roles: storage, holder: "first"},
+			{serial: "b", roles: storage, surplusRoles: gateway, holder: "third"},
+			{serial: "c", roles: storage, holder: "first", isRestart: true},
+		}, ""},
+		"wrong file from before level 5": {[]report{
+			{serial: "b", roles: storage}, {serial: "b", roles: storage, holder: "third"},
+			{serial: "a", roles: both, holder: "first", isRestart: true},
+		}, ""},
 		"file of another node": {[]report{
 			{serial: "a", roles: storage}, {serial: "other", roles: storage, surplusRoles: gateway},
 			{serial: "a", roles: storage, isRestart: true},
@@ -90,4 +104,40 @@ func TestNewDiskWithOtherRolesRevokesTheReplacedCertificate(t *testing.T) {
 		return ClaimName(editor, mapstore.IndexNameHolders(editor.Map), info)
 	})
 	require.Equal(t, cluster.SerialSet("a"), edited.RevokedSerials)
+}
+
+// F1462.
+func TestNewDiskWithAWrongFileKeepsTheOwnCertificate(t *testing.T) {
+	info := cluster.NodeInfo{
+		ID: 1, Name: "first", Roles: []config.Role{config.RoleStorage, config.RoleGateway}, CertificateSerial: "a",
+	}
+	f := roottest.NewWithNodes(t, cluster.Node{NodeInfo: info})
+	claimName := func(editor mapstore.Editor) error {
+		return ClaimName(editor, mapstore.IndexNameHolders(editor.Map), info)
+	}
+	info.ID, info.Roles, info.CertificateSerial, info.CertificateHolder = 2, info.Roles[:1], "b", "third"
+	require.Empty(t, f.MustEditMap(claimName).RevokedSerials)
+	info.CertificateSerial, info.CertificateHolder = "c", "first"
+	edited := f.MustEditMap(claimName)
+	require.Equal(t, cluster.SerialSet("a"), edited.RevokedSerials)
+	require.Nil(t, edited.Nodes[2].LastOwnCertificate)
+}
+
+// F1462.
+func TestExchangeOfNamesRevokesNoCertificateOfTheFormerName(t *testing.T) {
+	first := cluster.NodeInfo{
+		ID: 1, Name: "first", Roles: []config.Role{config.RoleStorage, config.RoleGateway}, CertificateSerial: "a",
+		CertificateHolder: "first",
+	}
+	renamed := first
+	renamed.Name, renamed.Roles = "second", first.Roles[:1]
+	f := roottest.NewWithNodes(t, cluster.Node{NodeInfo: first},
+		cluster.Node{NodeInfo: cluster.NodeInfo{ID: 2, Name: "second"}})
+	first.CertificateSerial, first.CertificateHolder = "b", "third"
+	renamed.CertificateSerial, renamed.CertificateHolder = "c", "second"
+	for _, info := range []cluster.NodeInfo{first, {ID: 2, Name: "first"}, renamed} {
+		require.Empty(t, f.MustEditMap(func(editor mapstore.Editor) error {
+			return ClaimName(editor, mapstore.IndexNameHolders(editor.Map), info)
+		}).RevokedSerials)
+	}
 }
