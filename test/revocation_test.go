@@ -28,6 +28,7 @@ func TestKeyRevocationWaitsForASilentGateway(t *testing.T) {
 	var commands sync.WaitGroup
 	for _, commandLine := range []string{
 		"key revoke " + key.AccessKey, "key grant --bucket * --rights read " + reducedKey.AccessKey, "customer suspend reduced",
+		"customer set acme --request-rate 100",
 	} {
 		commands.Go(func() {
 			_, message, err := captureOutput(cluster.newAdminCommand(strings.Fields(commandLine + " --timeout 30s")...))

@@ -101,19 +101,19 @@ func newCustomerSetCommand() *cobra.Command {
 	flags.Var(limitValue{&change.BytesPerSecond, parseCustomerBandwidth, "rate"}, "bandwidth",
 		"most object bytes in uploads and downloads together, over all gateways, such as 1Gbit or 100MiB/s")
 	command.MarkFlagsOneRequired("quota", "request-rate", "bandwidth")
-	return setCustomerAction(
-		command,
-		func(client *admin.Client, ctx context.Context, name string) (customeradmin.CustomerReport, error) {
-			// A misspelt name would otherwise get the limits.
-			if report, err := client.GetCustomer(ctx, name); errors.Is(err, errkind.NotFound) {
-				return report, fmt.Errorf("%w: a new customer needs a key first", err)
-			} else if err != nil {
-				return report, err
-			}
-			change.Name = name
-			return client.ChangeCustomer(ctx, change)
-		},
-	)
+	setRestrictionAction(command, display.PrintCustomer, func(
+		ctx context.Context, client *admin.Client,
+	) (customeradmin.CustomerReport, error) {
+		change.Name = command.Flags().Arg(0)
+		// A misspelt name would otherwise get the limits.
+		if report, err := client.GetCustomer(ctx, change.Name); errors.Is(err, errkind.NotFound) {
+			return report, fmt.Errorf("%w: a new customer needs a key first", err)
+		} else if err != nil {
+			return report, err
+		}
+		return client.ChangeCustomer(ctx, change)
+	}).Args = requireCustomerName
+	return command
 }
 
 func newCustomerSuspendCommand() *cobra.Command {

@@ -13,4 +13,4 @@ A shorter limit would worsen [K19](k19-root-without-quorum.md) by the same amoun
 It now asks every gateway to fetch the keys, and otherwise waits out the minute. A refused connection counted as a confirmation until [F1078](f1078-revocation-trusts-a-refusal.md).
 That costs a minute for each revocation while a gateway's host is silent. `TestKeyRevocationWaitsForASilentGateway` shows it.
 `key grant`, `customer suspend` and `customer purge` wait in the same way, `key grant` also when it only adds rights. So does each of them after the removal of a gateway ([F1310](f1310-revocation-skips-a-removed-gateway.md)).
-`customer set` does not wait: limits are approximate by seconds anyway, and a cut-off gateway keeps the former ones for that minute.
+`customer set` did not wait at first, so a cut-off gateway kept the former limits after its success. It now waits too, also when it raises a limit, and the same test covers it.
