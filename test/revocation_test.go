@@ -96,3 +96,20 @@ func TestKeyWhoseSecretCannotBeWrittenIsRevoked(t *testing.T) {
 	require.Len(t, keys, 2)
 	require.True(t, keys[0].IsRevoked && keys[1].IsRevoked)
 }
+
+// F1490.
+func TestKeyWhoseSecretGoesToAClosedPipeIsRevoked(t *testing.T) {
+	cluster := startCluster(t, "--nodes", "9", "--gateways", "1", "--tablets", "1")
+	reader, writer, err := os.Pipe()
+	require.NoError(t, err)
+	defer writer.Close()
+	require.NoError(t, reader.Close())
+	var message strings.Builder
+	command := cluster.newAdminCommand("key", "create", "--customer", "acme")
+	command.Stdout, command.Stderr = writer, &message
+	require.Error(t, command.Run())
+	keys := decodeJSON[[]customeradmin.KeyReport](t, cluster.runAdminCommand("key", "list", "--customer", "acme", "--json"))
+	require.Len(t, keys, 1)
+	require.True(t, keys[0].IsRevoked)
+	require.Contains(t, message.String(), "broken pipe; the new key is revoked")
+}

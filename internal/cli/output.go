@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/signal"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/spf13/cobra"
 )
@@ -43,6 +45,8 @@ func (output *checkedOutput) findRegularFile() (*os.File, os.FileInfo) {
 // printSecret returns nil once the output has what printText writes. A file to which that is redirected first becomes
 // unreadable for other users, and is then synced.
 func printSecret(command *cobra.Command, printText func() error) error {
+	// A pipe without a reader must fail the write, and not end the process before the caller has undone its change.
+	signal.Ignore(syscall.SIGPIPE)
 	output := command.OutOrStdout().(*checkedOutput)
 	file, info := output.findRegularFile()
 	if file != nil {
