@@ -255,6 +255,41 @@ func TestDirectoryOfAFormerGatewayKeepsItsRetiredMasterKey(t *testing.T) {
 	require.Equal(t, keys[:1], copied)
 }
 
+// F1420.
+func TestReturningGatewayLosesOnlyARetiredMasterKey(t *testing.T) {
+	keys := keyring.MasterKeys{keyring.GenerateMasterKey(), keyring.GenerateMasterKey()}
+	first := keyring.NewRing(keys[:1])
+	rotated, err := first.RotateKeys(keys)
+	require.NoError(t, err)
+	rotatedWithLoss, err := first.RotateKeys(keys[1:])
+	require.NoError(t, err)
+	const remainingHosts = "b roles=metadata,storage,gateway"
+	const allHosts = "a roles=gateway\n" + remainingHosts
+	for _, isDeletedBeforeReturn := range []bool{false, true} {
+		directory, options := t.TempDir(), NewDefaultOptions()
+		deployKeys := func(hostList string, masters keyring.MasterKeys, ring keyring.Ring) error {
+			hosts, err := ParseHosts(hostList)
+			require.NoError(t, err)
+			require.NoError(t, config.WriteMasterKeys(filepath.Join(directory, config.MasterKeyFileName), masters))
+			options.FetchKeyRing = func() (keyring.Ring, error) { return ring, nil }
+			_, err = WriteFiles(directory, hosts, options)
+			return err
+		}
+		require.NoError(t, deployKeys(allHosts, keys[:1], first))
+		require.NoError(t, deployKeys(remainingHosts, keys, first))
+		if isDeletedBeforeReturn {
+			require.NoError(t, deployKeys(remainingHosts, keys[1:], rotated))
+		}
+		require.ErrorContains(t, deployKeys(allHosts, keys[1:], first), "has not retired")
+		require.ErrorContains(t, deployKeys(allHosts, keys[1:], rotatedWithLoss), "has not retired")
+		require.ErrorContains(t, deployKeys(allHosts, keys[:1], first), "has not retired")
+		require.NoError(t, deployKeys(allHosts, keys[1:], rotated))
+		copied, err := keyring.ReadMasterKeys(filepath.Join(directory, hostsSubdirectory, "a", config.MasterKeyFileName))
+		require.NoError(t, err)
+		require.Equal(t, keys[1:], copied)
+	}
+}
+
 func TestOnlyARetiredMasterKeyLeavesTheGateways(t *testing.T) {
 	directory, options := t.TempDir(), NewDefaultOptions()
 	hosts, err := ParseHosts("a roles=gateway\nb roles=metadata,storage")
