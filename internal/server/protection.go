@@ -20,7 +20,10 @@ import (
 	"restripe/internal/tablet/pebblefs"
 )
 
-var protectionFormat = statefile.Format[cluster.ProtectionRecord]{FileName: "protection.json", Version: 1}
+// protectionFormat has room for about 400 further revocations on a full disk.
+var protectionFormat = statefile.Format[cluster.ProtectionRecord]{
+	FileName: "protection.json", Version: 1, SpareBytes: 16 << 10,
+}
 
 // A node without a key delays the call of a storage node for keyTimeout, and then refuses it.
 const (

@@ -2,7 +2,9 @@ package server
 
 import (
 	"bytes"
+	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -11,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/base/errkind"
+	"restripe/internal/base/statefile"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/rpc/rpctest"
@@ -76,9 +79,14 @@ func TestProtectionRecordIsStoredOnAFullDisk(t *testing.T) {
 		require.Equal(t, rack, stored)
 	}
 	mayGrow = false
-	stored, err := storeAndReload("a name that needs another block")
+	longName := strings.Repeat("r", 8<<10)
+	stored, err := storeAndReload(longName)
+	require.NoError(t, err)
+	require.Equal(t, longName, stored)
+	require.NoFileExists(t, filepath.Join(path, protectionFormat.FileName+statefile.TemporarySuffix))
+	stored, err = storeAndReload(strings.Repeat("r", 2*protectionFormat.SpareBytes))
 	require.ErrorIs(t, err, syscall.ENOSPC)
-	require.Equal(t, "short", stored)
+	require.Equal(t, longName, stored)
 }
 
 func TestRootFileRefusesCorruptionAndUnknownFormats(t *testing.T) {

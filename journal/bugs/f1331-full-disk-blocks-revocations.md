@@ -7,4 +7,7 @@
 - **Rejected.** Not waiting for the node would let it write formats of a level that its directory does not show. A reserve file is missing on a disk that was full before the upgrade, and other writers can take its blocks.
 - **Test.** `TestProtectionRecordIsStoredOnAFullDisk`.
 - **Cost.** A power loss during that write can tear the file. The node then ignores it, and the root sends it again.
-- **Open.** The commands still wait, and name the node, if the record outgrows its last block, or the file system copies on write. That is about 1 in 100 revocations with blocks of 4 KiB. `f1331_record_outgrows_a_full_disk.py` shows it.
+- **Second fix.** About 1 in 100 revocations still waited, because the record outgrew its last block. Every atomic write now appends 16 KiB of spaces, which no other writer can take and the former release ignores. The overwrite first deletes the temporary file of the failed write.
+  That costs 16 KiB per node and change. The script that showed it, with 120 revocations, passes.
+- **Open.** The commands still wait, and name the node, if the file system copies on write, after about 400 revocations on one full disk, or if the disk was full before the upgrade and the record outgrows its block. `f1331_record_outgrows_a_full_disk.py` shows the last.
+  Succeeding would be wrong: after a restart that node accepts the certificate until the root reaches it.

@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"io/fs"
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -34,6 +35,8 @@ type Format[State any] struct {
 	FileName string
 	// Version is the format version that Save writes and Load accepts.
 	Version int
+	// SpareBytes is the number of spaces that Save appends, so that Overwrite has the blocks for a larger state.
+	SpareBytes int
 	// DecodeReleased parses a file that an earlier release wrote without the envelope. version is its top-level
 	// format_version, 0 if it has none, and always below Version. Nil refuses such files.
 	DecodeReleased func(version int, content []byte) (State, error)
@@ -115,7 +118,7 @@ func (format Format[State]) Save(fileSystem vfs.FS, directory string, state Stat
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(content)
+	_, err = file.Write(append(content, bytes.Repeat([]byte{' '}, format.SpareBytes)...))
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
@@ -133,6 +136,10 @@ func (format Format[State]) Overwrite(fileSystem vfs.FS, directory string, state
 		return err
 	}
 	path := filepath.Join(directory, format.FileName)
+	// A failed Save leaves the last free blocks in its temporary file.
+	if err := fileSystem.Remove(path + TemporarySuffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
 	info, err := fileSystem.Stat(path)
 	if err != nil {
 		return err
@@ -144,7 +151,10 @@ func (format Format[State]) Overwrite(fileSystem vfs.FS, directory string, state
 	// JSON permits trailing spaces, so the old state stays valid if the file cannot grow.
 	size := max(len(content), int(info.Size()))
 	padded := bytes.Repeat([]byte{' '}, size)
-	if _, err = file.WriteAt(padded[info.Size():], info.Size()); err == nil {
+	if growth := padded[info.Size():]; len(growth) > 0 {
+		_, err = file.WriteAt(growth, info.Size())
+	}
+	if err == nil {
 		copy(padded, content)
 		_, err = file.WriteAt(padded, 0)
 	}
