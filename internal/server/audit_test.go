@@ -26,7 +26,8 @@ func TestEveryAdministrativeMethodIsAudited(t *testing.T) {
 	const isReadOnly = "it changes nothing, and returns no secret"
 	reasons := map[string]string{
 		"access.GetCustomer": isReadOnly, "access.GetRing": isReadOnly, "access.ListKeys": isReadOnly,
-		"audit.ListEvents": isReadOnly, "controller.CheckDamage": isReadOnly, "metadata.ListBucketRecords": isReadOnly,
+		"access.ListKeyPage": isReadOnly,
+		"audit.ListEvents":   isReadOnly, "controller.CheckDamage": isReadOnly, "metadata.ListBucketRecords": isReadOnly,
 		"controller.ListDamagedObjects": isReadOnly, "coordinator.ListPendingProtectionNodes": isReadOnly,
 		"metadata.FindRunningBatch": isReadOnly, "metadata.GetBucketNames": isReadOnly,
 		"upgrade.ListRefusals": isReadOnly,

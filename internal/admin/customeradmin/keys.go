@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"restripe/internal/admin/adminconn"
+	"restripe/internal/base/release"
 	"restripe/internal/cluster/access"
 )
 
@@ -79,7 +80,7 @@ func (client *Client) SetGrant(ctx context.Context, accessKey string, grant acce
 
 // ListKeys returns the keys of customer, or all keys for "", ordered by customer and creation time.
 func (client *Client) ListKeys(ctx context.Context, customer string) ([]KeyReport, error) {
-	keys, err := adminconn.CallRoot(ctx, client.Conn, access.ListKeys, customer)
+	keys, err := client.fetchKeys(ctx, customer)
 	reports := make([]KeyReport, len(keys))
 	for index, key := range keys {
 		reports[index] = newKeyReport(key)
@@ -88,4 +89,17 @@ func (client *Client) ListKeys(ctx context.Context, customer string) ([]KeyRepor
 		return cmp.Or(cmp.Compare(left.Customer, right.Customer), left.CreatedAt.Compare(right.CreatedAt))
 	})
 	return reports, err
+}
+
+func (client *Client) fetchKeys(ctx context.Context, customer string) ([]access.Key, error) {
+	clusterMap, err := client.Cluster.SyncMap(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if clusterMap.FormatVersion < release.Level5 {
+		return adminconn.CallRoot(ctx, client.Conn, access.ListKeys, customer)
+	}
+	return access.CollectKeys(customer, func(request access.KeyPageRequest) (access.KeyPage, error) {
+		return adminconn.CallRoot(ctx, client.Conn, access.ListKeyPage, request)
+	})
 }

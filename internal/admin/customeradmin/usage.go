@@ -19,6 +19,9 @@ import (
 // activityPageSize keeps a reply under 10 MiB.
 const activityPageSize = 50_000
 
+// storagePageSize keeps the buckets of a reply under 20 MiB.
+const storagePageSize = 100_000
+
 // UsageQuery selects a UsageReport.
 type UsageQuery struct {
 	// Customer is "" for all customers.
@@ -94,7 +97,7 @@ func (client *Client) GetUsage(ctx context.Context, query UsageQuery) (*UsageRep
 	var records []usage.DailyRecord
 	calls, callCtx := errgroup.WithContext(ctx)
 	calls.Go(func() error {
-		storage, err := client.fetchStorage(callCtx, query)
+		storage, err := client.fetchStorage(callCtx, query, clusterMap.FormatVersion)
 		builder = newUsageBuilder(storage, query)
 		return err
 	})
@@ -136,10 +139,17 @@ func (client *Client) fetchActivity(
 	}
 }
 
-func (client *Client) fetchStorage(ctx context.Context, query UsageQuery) (storage usage.Storage, err error) {
+func (client *Client) fetchStorage(
+	ctx context.Context, query UsageQuery, level release.Level,
+) (storage usage.Storage, err error) {
 	request := usage.StorageRequest{Customer: query.Customer, AcceptsCached: query.AcceptsCached}
+	if level >= release.Level5 {
+		request.Limit = storagePageSize
+	}
 	err = client.WaitUntil(ctx, func() (pending string, err error) {
-		storage, err = adminconn.CallRoot(ctx, client.Conn, usage.GetStorage, request)
+		storage, err = usage.CollectStorage(request, func(request usage.StorageRequest) (usage.Storage, error) {
+			return adminconn.CallRoot(ctx, client.Conn, usage.GetStorage, request)
+		})
 		if query.AcceptsGap {
 			return "", err
 		}

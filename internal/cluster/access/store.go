@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 
+	"restripe/internal/base/codec"
 	"restripe/internal/base/errkind"
 	"restripe/internal/config"
 	"restripe/internal/metadata"
@@ -27,6 +28,8 @@ const (
 	SetGrant  tablet.Method[GrantRequest, Key] = "access.SetGrant"
 	// ListKeys returns the keys of a customer, or all keys for "".
 	ListKeys tablet.Method[string, []Key] = "access.ListKeys"
+	// ListKeyPage replaces ListKeys at release.Level5, because that reply has no bound.
+	ListKeyPage tablet.Method[KeyPageRequest, KeyPage] = "access.ListKeyPage"
 	// GetChanges returns the keys and customers that were written after a version.
 	GetChanges tablet.Method[uint64, Changes] = "access.GetChanges"
 	// GetChangePage replaces GetChanges at release.Level5, because that reply has no bound.
@@ -39,6 +42,17 @@ type GrantRequest struct {
 	Grant
 }
 
+// KeyPageRequest selects the keys of a customer, or all for "", from the access key Start on.
+type KeyPageRequest struct {
+	Customer, Start string
+}
+
+// KeyPage has keys without their secrets. Next is the Start of the following page, or empty.
+type KeyPage struct {
+	Keys []Key
+	Next string
+}
+
 // RegisterHandlers makes host serve the methods of this package.
 func RegisterHandlers(host *tablet.Host) {
 	registerRingHandlers(host)
@@ -46,6 +60,7 @@ func RegisterHandlers(host *tablet.Host) {
 	handleKeyUpdate(host, RevokeKey, revokeKey)
 	handleKeyUpdate(host, SetGrant, setGrant)
 	ListKeys.HandleView(host, listKeys)
+	ListKeyPage.HandleView(host, readKeyPage)
 	GetChanges.HandleView(host, ReadChanges)
 	GetChangePage.HandleView(host, readChangePage)
 	handleUpdate(host, ChangeCustomer, changeCustomer)
@@ -146,13 +161,39 @@ func setGrant(transaction *tablet.Transaction, request GrantRequest) (Key, error
 	return key, nil
 }
 
-func listKeys(reader tablet.Reader, customer string) (keys []Key, err error) {
-	err = keyTable.Scan(reader, table.Span{}, func(row table.Row[Key]) (bool, error) {
-		row.Record.removeSecret()
-		if customer == "" || row.Record.Customer == customer {
-			keys = append(keys, row.Record)
+func listKeys(reader tablet.Reader, customer string) ([]Key, error) {
+	return CollectKeys(customer, func(request KeyPageRequest) (KeyPage, error) { return readKeyPage(reader, request) })
+}
+
+// CollectKeys joins the pages of a customer's keys, or of all keys for "".
+func CollectKeys(customer string, getPage func(KeyPageRequest) (KeyPage, error)) ([]Key, error) {
+	var keys []Key
+	for request := (KeyPageRequest{Customer: customer}); ; {
+		page, err := getPage(request)
+		if err != nil {
+			return nil, err
 		}
+		keys, request.Start = append(keys, page.Keys...), page.Next
+		if page.Next == "" {
+			return keys, nil
+		}
+	}
+}
+
+func readKeyPage(reader tablet.Reader, request KeyPageRequest) (page KeyPage, err error) {
+	byteCount := 0
+	err = keyTable.Scan(reader, table.Span{Start: []byte(request.Start)}, func(row table.Row[Key]) (bool, error) {
+		key := row.Record
+		if request.Customer != "" && key.Customer != request.Customer {
+			return true, nil
+		}
+		if byteCount >= pageBytes {
+			page.Next = string(row.Key)
+			return false, nil
+		}
+		key.removeSecret()
+		page.Keys, byteCount = append(page.Keys, key), byteCount+len(codec.Encode(key))
 		return true, nil
 	})
-	return keys, err
+	return page, err
 }

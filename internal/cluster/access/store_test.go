@@ -138,6 +138,35 @@ func TestPagesOfChangesMissNoRecord(t *testing.T) {
 	}
 }
 
+// F1492.
+func TestPagesOfKeysHaveEachKeyOfTheCustomerOnce(t *testing.T) {
+	f := newStoreFixture(t)
+	expectedNames := map[string][]string{"nobody": nil}
+	for index := range 9 {
+		name, customer := fmt.Sprint(index), []string{"alice", "bob"}[index%2]
+		key := newLargeKey(name, customer)
+		key.SecretKey = "secret"
+		f.putKey(key)
+		expectedNames[customer], expectedNames[""] = append(expectedNames[customer], name), append(expectedNames[""], name)
+	}
+	for customer, expected := range expectedNames {
+		keys, err := CollectKeys(customer, func(request KeyPageRequest) (KeyPage, error) {
+			page, err := tablet.View(t.Context(), f.leader, func(reader tablet.Reader) (KeyPage, error) {
+				return readKeyPage(reader, request)
+			})
+			require.Less(t, len(codec.Encode(page)), 2*pageBytes)
+			return page, err
+		})
+		require.NoError(t, err)
+		var names []string
+		for _, key := range keys {
+			require.Empty(t, key.SecretKey)
+			names = append(names, key.AccessKey)
+		}
+		require.Equal(t, expected, names, customer)
+	}
+}
+
 // F1312.
 func TestResetRevokesMoreKeysThanATransactionHolds(t *testing.T) {
 	t.Parallel()

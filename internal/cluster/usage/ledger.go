@@ -45,17 +45,18 @@ func (ledger *ledger) getStorage(ctx context.Context, request StorageRequest) (_
 			return Storage{}, err
 		}
 	}
-	if request.Customer == "" {
-		return *latest, nil
-	}
+	isSelected := func(customer string) bool { return request.Customer == "" || customer == request.Customer }
 	selected := Storage{MeasuredAt: latest.MeasuredAt, Gap: latest.Gap}
 	for _, customer := range latest.Customers {
-		if customer.Name == request.Customer {
+		if request.After == "" && isSelected(customer.Name) {
 			selected.Customers = append(selected.Customers, customer)
 		}
 	}
 	for _, bucket := range latest.Buckets {
-		if bucket.Customer == request.Customer {
+		if request.Limit > 0 && len(selected.Buckets) == request.Limit {
+			break
+		}
+		if bucket.Name > request.After && isSelected(bucket.Customer) {
 			selected.Buckets = append(selected.Buckets, bucket)
 		}
 	}

@@ -148,6 +148,33 @@ func TestSumsFollowTheBuckets(t *testing.T) {
 	f.requireBytes(map[string]int64{"bob/first": 2})
 }
 
+// F1492.
+func TestStoragePagesHaveEachBucketAndCustomerOnce(t *testing.T) {
+	f := newFixture(t)
+	for index, name := range []string{"e", "d", "c", "b", "a"} {
+		customer := []string{"alice", "bob"}[index%2]
+		f.createBucket(customer, name, int64(index))
+		f.requireUpdate(func(transaction *tablet.Transaction) error {
+			return access.PutKey(transaction, access.Key{AccessKey: name, Customer: customer})
+		})
+	}
+	for customer, bucketCount := range map[string]int{"": 5, "alice": 3, "bob": 2} {
+		expected, err := f.ledger.getStorage(t.Context(), StorageRequest{Customer: customer})
+		require.NoError(t, err)
+		require.Len(t, expected.Buckets, bucketCount)
+		require.NotEmpty(t, expected.Customers)
+		request := StorageRequest{Customer: customer, AcceptsCached: true, Limit: 2}
+		actual, err := CollectStorage(request, func(request StorageRequest) (Storage, error) {
+			page, err := f.ledger.getStorage(t.Context(), request)
+			require.LessOrEqual(t, len(page.Buckets), request.Limit)
+			require.Equal(t, request.After == "", len(page.Customers) > 0)
+			return page, err
+		})
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+	}
+}
+
 func TestSumsAreExactAtEveryStepOfATransfer(t *testing.T) {
 	f := newFixture(t)
 	bucket, expected := f.createBucket("alice", "bucket", 100), map[string]int64{"alice/bucket": 200}

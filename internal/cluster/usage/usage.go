@@ -6,6 +6,7 @@
 package usage
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -36,6 +37,10 @@ type StorageRequest struct {
 	Customer string
 	// AcceptsCached asks for the latest periodic measurement instead of a new one.
 	AcceptsCached bool
+	// Limit, unless 0, is the number of buckets in a page, and After the last name of the previous page. Only the first
+	// page has the customers. They need release.Level5.
+	Limit int    `cbor:",omitempty"`
+	After string `cbor:",omitempty"`
 }
 
 // Storage is one measurement.
@@ -46,6 +51,18 @@ type Storage struct {
 	Buckets   []BucketStorage
 	// Gap is empty if Buckets is exact. Otherwise it names the tablets whose figures are old or missing.
 	Gap string
+}
+
+// CollectStorage joins the pages of request. Later ones come from the latest measurement, which may be a newer one.
+func CollectStorage(request StorageRequest, getPage func(StorageRequest) (Storage, error)) (Storage, error) {
+	page, err := getPage(request)
+	storage := page
+	for err == nil && request.Limit > 0 && len(page.Buckets) == request.Limit {
+		request.AcceptsCached, request.After = true, page.Buckets[request.Limit-1].Name
+		page, err = getPage(request)
+		storage.Buckets, storage.Gap = append(storage.Buckets, page.Buckets...), cmp.Or(storage.Gap, page.Gap)
+	}
+	return storage, err
 }
 
 // BucketStorage is the sum of a bucket's counters.
