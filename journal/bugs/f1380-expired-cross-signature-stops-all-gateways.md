@@ -6,4 +6,4 @@
 - **Fix.** Only the leaf decides that. An invalid issuer causes the warning, and its gateway does not count as remaining for the stop of one with a valid chain.
 - **Rejected.** Requiring the first issuer too: it is the cross-signature if the root has signed the leaf, and a gateway cannot know what its clients trust.
 - **Cost.** A gateway with an expired intermediate that clients do need stays ready. The probe's new field needs level 5. Below it, `/-/ready` is right, but `status` and the stop checks still take such a gateway for one that does not serve.
-- **Tests.** `TestStatusReportsExpiredCertificate`, whose warning now says "can reject", and `TestGatewayThatCannotServeDoesNotRemain`.
+- **Tests.** `TestStatusReportsExpiredCertificate`, whose warning now says "can reject", and `TestGatewayThatCannotServeDoesNotRemain`. `TestProbeReplyTellsAnExpiredIssuerFromAnExpiredLeaf` has the expected failure below level 5.

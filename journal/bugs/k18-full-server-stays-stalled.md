@@ -72,4 +72,4 @@ One run of each binary had 7 metadata servers as processes, one with 45 MiB free
 That server deleted its outdated data, and the tablet was healthy 21 s after the deletions. With 3 other servers killed, a deletion and all of 4,999 HEADs were answered correctly. With 275d141b the disk had 0 bytes free and both tablets were degraded after 70 s.
 
 **Cost.** If all members that have the snapshot's last entry are lost, which is beyond the tolerance, the outdated copy is gone too. A next leader that still had the missing entries first let them expire, in about 2 minutes, which became [F1371](f1371-discarded-replica-ignores-a-leader.md).
-Below level 5 the bug stays, because the former release would serve the empty generation.
+Below level 5 the bug stays, because the former release would serve the empty generation. `TestOversizedSnapshotDiscardsDataOnlyFromLevel5` marks that as an expected failure.

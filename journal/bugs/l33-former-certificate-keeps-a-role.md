@@ -11,5 +11,7 @@
 - **Rejected.** Revoking on every change of the serial number: a rotation would add one entry per node, and an operator could not return to the previous file.
   A new generation from `deploy`: `credentials revoke NAME` would miss it until the node had run with it. A list of predecessors in the certificate: the root gets it through the node's word, so any node could revoke any certificate.
 - **Cost.** Undoing a change of roles needs `deploy` again, and not the former file.
-- **Open.** The root never sees a file that `deploy` replaces before a node has loaded it. It matters only if that file has left the deployment directory. Below level 5, the same holds for one that was loaded without a restart.
+- **Open.** The root never sees a file that `deploy` replaces before a node has loaded it. It matters only if that file has left the deployment directory. Below level 5, the same holds for one that was loaded without a restart. `l33_unloaded_certificate_stays_valid.py` is its expected failure.
+  Two more designs were rejected by reading. If `deploy` revoked the file that it replaces, it would need the cluster, and could cut off a node that is just loading that file.
+  A counter in the certificate, below which the root revokes the name, would lock out a node whose file was issued anew after its loss.
 - **Tests.** `TestChangeOfRolesRevokesTheReplacedCertificate`, `TestNewDiskWithOtherRolesRevokesTheReplacedCertificate`, `TestReloadedCertificateWithAnotherRoleRevokesTheReplacedOne`.
