@@ -23,6 +23,7 @@ A write prefers the joined racks, also at the cost of a narrower stripe, and req
 | A join applies only to profiles that fit it | Whether they fit changes with each failed or full node, which was F1430 |
 | A node with another rack refuses to start | One wrong `deploy` would take the root that must confirm |
 
-- **Cost.** Without joins, one more pass over a volume's slots or candidates. With them, a placement can take two searches. Neither was timed.
+- **Cost.** Without joins, one more pass over a volume's slots or candidates. In three alternating runs of `BenchmarkPlanOfAVolume` on a busy machine, the plan of a rack's drain took 56 to 68 µs, against 39 to 60 before. The other ranges, and those of `BenchmarkNewVolume`, overlap further.
+  With joins, a placement can take two searches, which was not timed.
 - **Limit.** The rank counts tolerated domains. A placement that satisfies a joined rack can put 3 chunks into a recorded rack where 2 would fit.
 - **Tests.** `TestUnconfirmedRacksCostNoProtection` runs 200 random histories, of which 13 fail without this design. 3,000 pass with it. `TestRebalanceBesideJoinedRacksKeepsTheRecordedSpread` covers F1460. The three scripts pass.
