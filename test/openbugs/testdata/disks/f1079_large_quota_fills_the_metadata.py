@@ -31,7 +31,8 @@ def put_object(_):
 with concurrent.futures.ThreadPoolExecutor(8) as pool:
     for batch_count in range(1, 201):
         statuses = set(pool.map(put_object, range(250)))
-        if statuses != {200}:
+        # A compaction can end the first shortages before this PUT.
+        status = other_client.send("PUT", "/other/second").status
+        if status != 200 or 403 in statuses:
             break
-status = other_client.send("PUT", "/other/second").status
 finish({200: True, 507: False}.get(status), f"after {250 * batch_count} PUTs, the last with {statuses}, another customer's gets {status}")
