@@ -52,6 +52,7 @@ func addBenchFlags(flags *pflag.FlagSet, defaultConcurrency int, concurrencyUsag
 	flags.IntVar(&dataSet.Count, "count", 0, "number of objects in the data set")
 	flags.Var((*config.Size)(&dataSet.TotalSize), "total", "size of the data set, as an alternative to --count")
 	flags.StringVar(&dataSet.KeyPrefix, "prefix", "data/", "key `prefix` of the data set")
+	allowEmptyValue(flags, "prefix")
 	flags.Uint32Var(&dataSet.Seed, "seed", 1, "determines the sizes and the content of the data set")
 	flags.Var((*config.Fraction)(&dataSet.DeletedFraction), "deleted", "share of the data set that is deleted")
 	flags.Lookup("deleted").DefValue = ""

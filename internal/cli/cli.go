@@ -32,6 +32,7 @@ func RunCommand(ctx context.Context, arguments []string, stdout, stderr io.Write
 	registerCompletions(root)
 	requireDecimalFlags(root)
 	refuseRepeatedFlags(root)
+	refuseEmptyValues(root)
 	root.SilenceErrors, root.SilenceUsage = true, true
 	root.SetArgs(arguments)
 	output := &checkedOutput{destination: stdout}

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -111,8 +110,7 @@ func addMasterKeyCheckFlag(command *cobra.Command) *bool {
 // findMasterKeyPath returns the file that --master-key-file or the configuration names, or "" if there is neither.
 func findMasterKeyPath(command *cobra.Command) (string, error) {
 	if command.Flags().Changed("master-key-file") {
-		path, err := command.Flags().GetString("master-key-file")
-		return cmp.Or(path, config.MasterKeyFileName), err
+		return command.Flags().GetString("master-key-file")
 	}
 	if !command.Flags().Changed("config") && os.Getenv(configVariable) == "" {
 		return "", nil

@@ -46,6 +46,7 @@ func newDamagedCommand() *cobra.Command {
 	request := dataadmin.DamageRequest{MinCondition: redundancy.Degraded}
 	command.Flags().IntVar(&request.Limit, "limit", 1000, "size of a page")
 	command.Flags().StringVar(&request.Cursor, "cursor", "", "continue after the page that printed this `cursor`")
+	allowEmptyValue(command.Flags(), "cursor")
 	isUnreadable := command.Flags().Bool("unreadable", false, "list only those that are unreadable, or may be")
 	isJSON := addJSONFlag(command.Flags())
 	command.PreRunE = func(*cobra.Command, []string) error {

@@ -34,7 +34,11 @@ func (value recordingValue) Set(argument string) error {
 // recordFlags returns the map that receives the arguments of all flags that flags has now.
 func recordFlags(flags *pflag.FlagSet) storedFlags {
 	stored := storedFlags{}
-	flags.VisitAll(func(flag *pflag.Flag) { flag.Value = recordingValue{flag.Value, flag.Name, stored} })
+	flags.VisitAll(func(flag *pflag.Flag) {
+		flag.Value = recordingValue{flag.Value, flag.Name, stored}
+		// An empty value clears the stored one.
+		allowEmptyValue(flags, flag.Name)
+	})
 	return stored
 }
 
