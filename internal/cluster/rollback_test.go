@@ -37,3 +37,14 @@ func TestRestoreKeepsTheRollbackFromBeforeLevel5(t *testing.T) {
 		require.Equal(t, expected, current.Rollbacks)
 	}
 }
+
+// F1560.
+func TestRestoreOfALevel4BackupKeepsItsRollbackAfterTheFinalization(t *testing.T) {
+	backupTime := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+	backup := Config{FormatVersion: release.Level5 - 1, Restore: Restore{Epoch: 1, BackupTime: backupTime}}
+	finalized := backup
+	finalized.FormatVersion, finalized.ProtectionChangeCount = release.Level5, 1
+	backup.AdoptProtectionRecords([]ProtectionRecord{finalized.GetProtectionRecord()})
+	backup.SetRestore(Restore{Epoch: 2, BackupTime: backupTime.Add(time.Hour)})
+	require.Equal(t, []Rollback{{BackupTime: backupTime}}, backup.Rollbacks)
+}

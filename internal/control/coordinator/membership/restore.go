@@ -8,7 +8,6 @@ import (
 
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/keyring"
-	"restripe/internal/base/release"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/access"
@@ -91,7 +90,7 @@ func refuseInterruptedRestore(leader *tablet.Leader, reader tablet.Reader) error
 // been punched since, so it clears the incarnations, which gives each node a new epoch when it answers.
 func putRestoredMap(editor mapstore.Editor, reachedNodes []cluster.NodeInfo) error {
 	restored := editor.Config
-	if restored.FormatVersion >= release.Level5 {
+	if restored.RecordsRollbacks() {
 		restored.Rollbacks = append(slices.Clip(restored.Rollbacks),
 			cluster.Rollback{BackupTime: restored.Restore.BackupTime, RestoredAt: editor.Transaction.GetTime()})
 	}
