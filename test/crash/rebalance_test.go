@@ -4,15 +4,17 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/admin/nodeadmin"
 	"restripe/internal/cluster"
 	"restripe/internal/erasure"
 )
 
-// F801, F1401
-func TestCohortsJoinAndLeaveARebalanceSeparately(t *testing.T) {
+// startUnevenCohorts returns a cluster with 15 used and 5 empty nodes in cohort a, and the last node alone in cohort b.
+func startUnevenCohorts(t *testing.T) *testCluster {
 	options := newClusterOptions(erasure.Nested, narrowProfile)
 	options.storageNodeCount, options.settings.VolumeSize = 21, rowSize
 	c := newTestCluster(t, options)
@@ -27,6 +29,12 @@ func TestCohortsJoinAndLeaveARebalanceSeparately(t *testing.T) {
 	}
 	c.startNodes(c.storageNodes[15:]...)
 	c.waitUntilReady(c.storageNodes[15:])
+	return c
+}
+
+// F801, F1401
+func TestCohortsJoinAndLeaveARebalanceSeparately(t *testing.T) {
+	c := startUnevenCohorts(t)
 	// No volume can move, because each has a shard on this node.
 	c.stopNodes(c.storageNodes[0])
 	require.Eventually(t, func() bool {
@@ -60,4 +68,34 @@ func TestCohortsJoinAndLeaveARebalanceSeparately(t *testing.T) {
 	require.NoError(t, c.admin.WaitForRebalance(c.ctx, onlyA, ignoreProgress))
 	require.NoError(t, c.admin.StartRebalance(c.ctx, onlyB))
 	require.NoError(t, c.admin.WaitForRebalance(c.ctx, onlyA, ignoreProgress), "it had finished")
+}
+
+// F1561, F1562
+func TestRebalanceWaitForACohortWithAnAwaitedNode(t *testing.T) {
+	c := startUnevenCohorts(t)
+	for _, tabletID := range c.syncMap().ListObjectTablets() {
+		for _, id := range c.listVolumeIDs(tabletID) {
+			for slot := range 4 {
+				c.removeShardFile(c.getVolume(id), slot)
+			}
+		}
+	}
+	onlyA, onlyB, ignoreProgress := []string{"a"}, []string{"b"}, func(string) {}
+	request := nodeadmin.MaintenanceRequest{IsForced: true, Duration: time.Hour}
+	request.Names = []string{c.storageNodes[20].settings.Name}
+	_, err := c.admin.StartMaintenance(c.ctx, request, ignoreProgress)
+	require.NoError(t, err)
+	require.NoError(t, c.admin.StartRebalance(c.ctx, []string{"a", "b"}))
+	waitErrs := make(chan error, 1)
+	go func() { waitErrs <- c.admin.WaitForRebalance(c.ctx, onlyB, ignoreProgress) }()
+	// The second wait outlasts the time in which the wait for b could take the blockage of a for its own.
+	for range 2 {
+		require.ErrorContains(t, c.admin.WaitForRebalance(c.ctx, onlyA, ignoreProgress), "the rebalance is blocked")
+	}
+	require.NoError(t, c.admin.StopRebalance(c.ctx, onlyB))
+	require.ErrorContains(t, <-waitErrs, "cohort b has been stopped")
+
+	require.NoError(t, c.admin.StartRebalance(c.ctx, onlyB))
+	require.NoError(t, c.admin.EndMaintenance(c.ctx, request.NodeSelector, false, ignoreProgress))
+	require.NoError(t, c.admin.WaitForRebalance(c.ctx, onlyB, ignoreProgress))
 }

@@ -89,6 +89,7 @@ func (client *Client) StopRebalance(ctx context.Context, cohorts []string) error
 // stopped or blocked.
 func (client *Client) WaitForRebalance(ctx context.Context, cohorts []string, onProgress func(pending string)) error {
 	var blockage adminconn.BlockageTimer
+	var remainder rebalanceRemainder
 	var nextPlanAt time.Time
 	return client.WaitUntil(ctx, func() (string, error) {
 		clusterMap, err := client.Cluster.SyncMap(ctx)
@@ -103,7 +104,7 @@ func (client *Client) WaitForRebalance(ctx context.Context, cohorts []string, on
 		}
 		if !clusterMap.Rebalance.IsRunning() || !slices.ContainsFunc(cohorts, clusterMap.Rebalance.HasCohort) {
 			if unselected := slices.DeleteFunc(slices.Clone(cohorts), clusterMap.Rebalance.HasCohort); len(unselected) > 0 {
-				return "", client.checkCohortsEven(ctx, unselected)
+				return "", client.checkCohortsEven(ctx, clusterMap, unselected)
 			}
 			return "", nil
 		}
@@ -111,14 +112,25 @@ func (client *Client) WaitForRebalance(ctx context.Context, cohorts []string, on
 		if err != nil || !progress.StartedAt.Equal(clusterMap.Rebalance.StartedAt) {
 			return "the moves are being planned", err
 		}
-		pending := describeRebalance(clusterMap, progress.Backlog)
-		isBlocked := blockage.AddObservation(progress.Backlog.IsBlocked(), progress.ObservedAt) > adminconn.BlockedTimeout
-		if startedAt := time.Now(); isBlocked || startedAt.After(nextPlanAt) {
-			if isFinished, err := client.hasFinishedBeforeOtherCohorts(ctx, clusterMap, cohorts); isFinished || err != nil {
+		// The root's backlog covers all cohorts of the rebalance. It says nothing of cohorts without a volume in it.
+		hasOtherCohort := hasOtherRebalanceCohort(clusterMap, cohorts)
+		isBlocked := blockage.AddObservation(progress.Backlog.IsBlocked() && (!hasOtherCohort || remainder.hasVolumes()),
+			progress.ObservedAt) > adminconn.BlockedTimeout
+		if startedAt := time.Now(); hasOtherCohort && (isBlocked || startedAt.After(nextPlanAt)) {
+			if remainder, err = client.getRebalanceRemainder(ctx, clusterMap, cohorts); err != nil {
 				return "", err
 			}
+			if !remainder.hasVolumes() && !remainder.awaitsNode {
+				return "", nil
+			}
+			isBlocked = isBlocked && remainder.hasVolumes()
 			nextPlanAt = time.Now().Add(planIdleFactor * time.Since(startedAt))
 		}
+		backlog := progress.Backlog
+		if hasOtherCohort && !remainder.hasVolumes() {
+			backlog = reporting.Backlog{}
+		}
+		pending := describeRebalance(backlog, listAwaitedCohortNodes(clusterMap, cohorts))
 		if isBlocked {
 			return "", errors.New("the rebalance is blocked: " + pending)
 		}
@@ -127,48 +139,70 @@ func (client *Client) WaitForRebalance(ctx context.Context, cohorts []string, on
 	})
 }
 
-// hasFinishedBeforeOtherCohorts reports whether the running rebalance has other cohorts than cohorts, and awaits a node
-// or a move only in those.
-func (client *Client) hasFinishedBeforeOtherCohorts(
-	ctx context.Context, clusterMap *cluster.Map, cohorts []string,
-) (bool, error) {
-	isSelected := func(node cluster.Node) bool { return slices.Contains(cohorts, node.Cohort) }
-	hasOtherCohort := slices.ContainsFunc(slices.Collect(maps.Keys(clusterMap.CountCohortNodes())), func(cohort string) bool {
+// hasOtherRebalanceCohort reports whether the latest rebalance has a cohort that cohorts lacks.
+func hasOtherRebalanceCohort(clusterMap *cluster.Map, cohorts []string) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Keys(clusterMap.CountCohortNodes())), func(cohort string) bool {
 		return clusterMap.Rebalance.HasCohort(cohort) && !slices.Contains(cohorts, cohort)
 	})
-	if !hasOtherCohort || slices.ContainsFunc(clusterMap.ListAwaitedNodes(), isSelected) {
-		return false, nil
-	}
+}
+
+func listAwaitedCohortNodes(clusterMap *cluster.Map, cohorts []string) []cluster.Node {
+	return clusterMap.ListNodes(func(node cluster.Node) bool {
+		return slices.Contains(cohorts, node.Cohort) && node.IsAwaitedByRebalance()
+	})
+}
+
+// rebalanceRemainder is what keeps the rebalance of some cohorts from finishing, by the criteria of the root.
+type rebalanceRemainder struct {
+	// awaitsNode means that the plan omits a node, whose moves are therefore unknown.
+	awaitsNode, hasPlannedMove, hasRunningMove bool
+}
+
+func (remainder rebalanceRemainder) hasVolumes() bool {
+	return remainder.hasPlannedMove || remainder.hasRunningMove
+}
+
+func (client *Client) getRebalanceRemainder(
+	ctx context.Context, clusterMap *cluster.Map, cohorts []string,
+) (rebalanceRemainder, error) {
 	plan, err := client.PlanRebalance(ctx, cohorts)
-	if err != nil || plan.Planned.VolumeCount > 0 {
-		return false, err
+	if err != nil {
+		return rebalanceRemainder{}, err
 	}
 	// The plan omits the moves that have begun, so they are counted after it. Moves covers all cohorts.
 	usage, err := reporting.CollectNodeUsage(ctx, client.Cluster, clusterMap)
 	if err != nil {
-		return false, err
+		return rebalanceRemainder{}, err
 	}
-	return usage.Moves.VolumeCount == 0 || len(clusterMap.ListNodes(func(node cluster.Node) bool {
-		return isSelected(node) && usage.Nodes[node.ID].PlannedBytes != usage.Nodes[node.ID].StoredBytes
-	})) == 0, nil
+	changingNodes := clusterMap.ListNodes(func(node cluster.Node) bool {
+		return slices.Contains(cohorts, node.Cohort) && clusterMap.Rebalance.HasCohort(node.Cohort) &&
+			usage.Nodes[node.ID].PlannedBytes != usage.Nodes[node.ID].StoredBytes
+	})
+	// The plan may have seen a later map than clusterMap, in which a node has left service.
+	awaitedNodes := slices.Concat(listAwaitedCohortNodes(clusterMap, cohorts),
+		listAwaitedCohortNodes(client.Cluster.GetMap(), cohorts))
+	return rebalanceRemainder{
+		awaitsNode: len(awaitedNodes) > 0, hasPlannedMove: plan.Planned.VolumeCount > 0,
+		hasRunningMove: usage.Moves.VolumeCount > 0 && len(changingNodes) > 0,
+	}, nil
 }
 
-// checkCohortsEven fails if moves remain in cohorts, which the latest rebalance lacks. The map does not record whether
+// checkCohortsEven fails if work remains in cohorts, which the latest rebalance lacks. The map does not record whether
 // their own was stopped, or had finished before that of other cohorts began.
-func (client *Client) checkCohortsEven(ctx context.Context, cohorts []string) error {
-	plan, err := client.PlanRebalance(ctx, cohorts)
+func (client *Client) checkCohortsEven(ctx context.Context, clusterMap *cluster.Map, cohorts []string) error {
+	remainder, err := client.getRebalanceRemainder(ctx, clusterMap, cohorts)
 	if err != nil {
 		return err
 	}
-	if plan.Planned.VolumeCount > 0 {
+	if remainder.hasVolumes() || remainder.awaitsNode {
 		return errkind.Conflict.Errorf("the rebalance of cohort %s has been stopped", describe.JoinNames(cohorts))
 	}
 	return nil
 }
 
-func describeRebalance(clusterMap *cluster.Map, backlog reporting.Backlog) string {
+func describeRebalance(backlog reporting.Backlog, awaited []cluster.Node) string {
 	description := describe.FormatBacklog(backlog, "a move")
-	if awaited := clusterMap.ListAwaitedNodes(); len(awaited) > 0 {
+	if len(awaited) > 0 {
 		description += fmt.Sprintf("; node %s is down or in maintenance", awaited[0].Name)
 	}
 	return description
