@@ -20,6 +20,9 @@ const (
 	deregistrationDelay = 8 * time.Second
 	// shutdownTimeout bounds the wait for the requests in flight.
 	shutdownTimeout = time.Minute
+	// abortTimeout bounds the wait for the handlers whose connections have been closed after that.
+	abortTimeout      = 5 * time.Second
+	abortPollInterval = 10 * time.Millisecond
 )
 
 // readinessHandler answers the health checks of load balancers, and passes all other requests on.
@@ -29,6 +32,8 @@ type readinessHandler struct {
 	checkReadiness func() error
 	polledAt       atomic.Pointer[time.Time]
 	isStopping     atomic.Bool
+	// runningCount is the number of requests in next.
+	runningCount atomic.Int64
 }
 
 func (handler *readinessHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
@@ -38,6 +43,8 @@ func (handler *readinessHandler) ServeHTTP(writer http.ResponseWriter, request *
 	}
 	// With virtual-host addressing the path is a valid key, but a request for it is signed.
 	if request.RequestURI != readinessPath || request.Header.Get("Authorization") != "" {
+		handler.runningCount.Add(1)
+		defer handler.runningCount.Add(-1)
 		handler.next.ServeHTTP(writer, request)
 		return
 	}
@@ -55,17 +62,32 @@ func (handler *readinessHandler) ServeHTTP(writer http.ResponseWriter, request *
 	}
 }
 
-// stopGateway returns once gateway has finished its requests, after shutdownTimeout, or when ctx ends.
+// stopGateway returns once gateway has finished its requests, or when ctx ends. It aborts them after shutdownTimeout.
 func (handler *readinessHandler) stopGateway(ctx context.Context, gateway *http.Server) {
 	handler.isStopping.Store(true)
 	if polledAt := handler.polledAt.Load(); polledAt != nil && time.Since(*polledAt) < pollerTimeout {
 		slog.Info("waiting for load balancers to notice the stop", "delay", deregistrationDelay)
 		_ = clock.Sleep(ctx, deregistrationDelay)
 	}
-	ctx, cancel := context.WithTimeout(ctx, shutdownTimeout)
+	shutdownCtx, cancel := context.WithTimeout(ctx, shutdownTimeout)
 	defer cancel()
-	if err := gateway.Shutdown(ctx); err != nil {
+	if err := gateway.Shutdown(shutdownCtx); err != nil {
 		slog.Warn("closing the S3 connections with requests in flight", "error", err)
+		handler.abortRequests(ctx, gateway)
+	}
+}
+
+// abortRequests closes all connections and waits for their handlers, because a request is metered when it returns.
+func (handler *readinessHandler) abortRequests(ctx context.Context, gateway *http.Server) {
+	_ = gateway.Close() // Its only error is that of a listener, which Shutdown has closed.
+	ctx, cancel := context.WithTimeout(ctx, abortTimeout)
+	defer cancel()
+	for handler.runningCount.Load() > 0 {
+		if clock.Sleep(ctx, abortPollInterval) != nil {
+			slog.Warn("the running requests of this gateway are missing from the usage",
+				"request_count", handler.runningCount.Load())
+			return
+		}
 	}
 }
 
