@@ -14,6 +14,8 @@ const (
 	rateWindow = time.Minute
 	// maxPointCount bounds the history.
 	maxPointCount = 360
+	// minNodeWait is the time without progress, beside a node that is down, from which a wave counts as waiting for it.
+	minNodeWait = 10 * time.Second
 )
 
 // sample is the counters at one poll.
@@ -22,6 +24,7 @@ type sample struct {
 	wave              *waveadmin.ConversionReport
 	capBytesPerSecond float64
 	repairVolumeCount int
+	hasDownNode       bool
 	// reads is the sum over all gateways since the first poll.
 	reads telemetry.ReadLatency
 }
@@ -88,8 +91,9 @@ func derivePoint(window []sample) point {
 }
 
 // selectRateBaseline returns the sample from which the rate of the last sample's wave is measured. That is the first
-// since which the wave has been running without interruption, so a pause or a closed window lowers no later rate.
-// If there is none, it is the wave's previous sample, so a wave that has stopped does not keep its former rate.
+// since which the wave has been running without interruption, so a pause, a closed window or a wait for a node
+// lowers no later rate. If there is none, it is the wave's previous sample, so a wave that has stopped does not keep
+// its former rate.
 func selectRateBaseline(window []sample) sample {
 	lastIndex := len(window) - 1
 	isSameWave := func(index int) bool {
@@ -97,13 +101,30 @@ func selectRateBaseline(window []sample) sample {
 	}
 	index := lastIndex
 	for isSameWave(index-1) && window[index-1].wave.State == waveadmin.ConversionRunning &&
-		window[index].wave.State == waveadmin.ConversionRunning {
+		window[index].wave.State == waveadmin.ConversionRunning && !endsInNodeWait(window[:index+1]) {
 		index--
 	}
 	if index == lastIndex && isSameWave(index-1) {
 		index--
 	}
 	return window[index]
+}
+
+// endsInNodeWait reports whether the wave of the last sample has made no progress for minNodeWait, since a sample with
+// a node that is down. Such a wave keeps the state running.
+func endsInNodeWait(window []sample) bool {
+	last := window[len(window)-1]
+	for _, earlier := range slices.Backward(window) {
+		if earlier.wave == nil || earlier.wave.Measured.NetworkBytes != last.wave.Measured.NetworkBytes ||
+			earlier.wave.ConvertedBytes != last.wave.ConvertedBytes ||
+			earlier.wave.RemainingVolumeCount != last.wave.RemainingVolumeCount {
+			return false
+		}
+		if earlier.hasDownNode && last.time.Sub(earlier.time) >= minNodeWait {
+			return true
+		}
+	}
+	return false
 }
 
 // estimateRemainingSeconds extrapolates the progress between two reports that are seconds apart. The result is 0 or

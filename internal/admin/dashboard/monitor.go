@@ -5,6 +5,7 @@ package dashboard
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -106,6 +107,9 @@ func (monitor *Monitor) collectSnapshot(ctx context.Context) (*snapshot, error) 
 		return nil, err
 	}
 	current := sample{time: time.Now(), wave: status.Conversion, repairVolumeCount: status.RepairVolumeCount}
+	current.hasDownNode = slices.ContainsFunc(status.Nodes, func(node statusadmin.NodeStatus) bool {
+		return node.State == stateDown
+	})
 	if current.wave != nil {
 		current.capBytesPerSecond = monitor.source.SumConversionCaps(current.wave)
 	}
