@@ -5,7 +5,9 @@ import (
 	"slices"
 
 	"restripe/internal/base/qos"
+	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
+	"restripe/internal/erasure"
 	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/placement"
 	"restripe/internal/shard"
@@ -64,6 +66,11 @@ func planDrainMove(offered *placer, vacated []int) Step {
 		}
 	}
 	step := beginDrain(view, slots)
+	if step.Action == Wait {
+		if retried := planDrainForTarget(offered, vacated, slots); retried.Action == Begin {
+			return retried
+		}
+	}
 	if step.Action != Wait || placement.RankSlots(view.Code.DataSlots, view.Profile,
 		slots) >= view.Map.RankVolume(&view.Volume) {
 		return step
@@ -79,9 +86,46 @@ func planDrainMove(offered *placer, vacated []int) Step {
 	})
 }
 
+// planDrainForTarget continues planDrainMove if slots suit the volume's profile but not its target. It places the
+// vacated slots for the target. That can be impossible: in 5 racks of 4 nodes, the only spare node of a 12+3 slot can
+// hold the fourth parity. It then keeps slots, provided that the conversion can relocate them within their cohort.
+func planDrainForTarget(offered *placer, vacated []int, slots []placement.Node) Step {
+	view := offered.volumeView
+	target := view.Map.GetTargetProfile(&view.Volume)
+	if checkMovedSlots(view, slots, view.Profile) != nil || checkMovedSlots(view, slots, target) == nil {
+		return Step{}
+	}
+	targetSlots, nodes := view.resizeSlots(slots, target), *offered
+	for _, dropped := range slots[min(len(slots), len(targetSlots)):] {
+		nodes.excludedNodes = append(slices.Clip(nodes.excludedNodes), topology.NodeID(dropped.ID))
+	}
+	targetVacated := slices.DeleteFunc(slices.Clone(vacated), func(slot int) bool { return slot >= len(targetSlots) })
+	if placed, err := nodes.replaceSlots(qos.ClassConversion, target, targetVacated); err == nil {
+		combined := slices.Clone(slots)
+		copy(combined, placed)
+		if step := beginDrain(view, combined); step.Action == Begin &&
+			offered.hasCapacityForMovedSlots(qos.ClassConversion, view.Profile, combined) {
+			return step
+		}
+	}
+	conversionPlacer := &placer{volumeView: view, isPlacingConversion: true}
+	conversionPlacer.requiredCohort, _ = GetPrimaryCohort(view.Map, &view.Volume)
+	relocated, isBetter := placement.Relocate(conversionPlacer.newPlacementRequest(qos.ClassConversion, target,
+		targetSlots))
+	if !isBetter || checkTargetPlacement(view, target, relocated) != nil {
+		return Step{}
+	}
+	return beginCheckedDrain(view, slots, view.Profile)
+}
+
 // beginDrain moves the volume to slots, unless they lower a tolerance or leave its cohort without permission.
 func beginDrain(view *volumeView, slots []placement.Node) Step {
-	err := checkMovedSlots(view, slots, view.Profile, view.Map.GetTargetProfile(&view.Volume))
+	return beginCheckedDrain(view, slots, view.Profile, view.Map.GetTargetProfile(&view.Volume))
+}
+
+// beginCheckedDrain is beginDrain for the tolerances of profiles only.
+func beginCheckedDrain(view *volumeView, slots []placement.Node, profiles ...erasure.Profile) Step {
+	err := checkMovedSlots(view, slots, profiles...)
 	if err == nil && placement.SpansCohorts(slots) {
 		slots, err = resolveSharedDrain(view, slots)
 	}
