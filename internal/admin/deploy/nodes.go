@@ -21,13 +21,21 @@ func (host Host) planNodes(
 	if err := host.resolveDisks(previous, options, hostDirectory); err != nil {
 		return nil, err
 	}
-	diskByIndex := previous.assignIndexes(host.listDirectories(), hostDirectory)
+	// The names, ports and the disk of the host's roles follow from baseline. The notices compare with previous.
+	baseline, baselinePort := previous, merger.hostRecords[host.Name].FirstPort
+	layout, isRestored := host.selectLayoutToRestore(previous, options, merger, hostDirectory)
+	if isRestored {
+		baseline, baselinePort = layout.convertToNodes(hostDirectory), layout.FirstPort
+	}
+	diskByIndex := baseline.assignIndexes(host.listDirectories(), hostDirectory)
 	indexes := slices.Sorted(maps.Keys(diskByIndex))
 	for index := range previous {
 		merger.formerNames[host.getNodeName(index)] = true
 	}
-	portOffsets := previous.assignPortOffsets(indexes, host.findMetadataIndex(previous, diskByIndex), options.Port,
-		func(index int) bool { return merger.formerNames[host.getNodeName(index)] })
+	portOffsets := baseline.assignPortOffsets(indexes, host.findMetadataIndex(baseline, diskByIndex),
+		baseline.getPortOffsets(baselinePort, options.Port,
+			func(index int) bool { return merger.formerNames[host.getNodeName(index)] }))
+	planned := previousNodes{}
 	for _, index := range indexes {
 		disk, roles := diskByIndex[index], []config.Role{config.RoleStorage}
 		switch {
@@ -35,17 +43,22 @@ func (host Host) planNodes(
 			roles = slices.DeleteFunc(slices.Clone(host.Roles), func(role config.Role) bool {
 				return role == config.RoleStorage
 			})
-		case host.MetadataDisk == "" && index == previous.selectPrimaryIndex(indexes):
+		case host.MetadataDisk == "" && index == baseline.selectPrimaryIndex(indexes):
 			roles = host.Roles
 		case !slices.Contains(host.Roles, config.RoleStorage):
 			continue
 		}
 		isNewDisk := !isSameDisk(disk, previous[index].Directory, hostDirectory)
+		predecessor, record := previous[index], (*nodeRecord)(nil)
+		if isNewDisk && isSameDisk(disk, baseline[index].Directory, hostDirectory) {
+			restored := layout.Nodes[index]
+			predecessor, record = baseline[index], &restored
+		}
 		node := host.newNode(index, portOffsets[index], disk, roles, options)
 		if disk != host.MetadataDisk {
-			node.JournalDirectory = host.selectJournalDirectory(node, previous[index], options)
+			node.JournalDirectory = host.selectJournalDirectory(node, predecessor, options)
 		}
-		node, err := merger.mergeNode(node, isNewDisk)
+		node, err := merger.mergeNode(node, isNewDisk, record)
 		if err != nil {
 			return nil, err
 		}
@@ -55,13 +68,17 @@ func (host Host) planNodes(
 		if !isNewDisk && (node.LinkBandwidth != previous[index].LinkBandwidth || node.SharesLink != previous[index].SharesLink) {
 			merger.notices.addNode(changedLinkNotice, node.Name)
 		}
-		if isNewDisk && slices.Contains(roles, config.RoleMetadata) &&
-			slices.Contains(previous.listRoles(), config.RoleMetadata) {
-			merger.notices.addNode(movedRoleNotice, node.Name)
+		if slices.Contains(roles, config.RoleMetadata) && previous.hasMetadataElsewhere(disk, hostDirectory) {
+			notice := movedRoleNotice
+			if isRestored && !baseline.hasMetadataElsewhere(disk, hostDirectory) {
+				notice = returnedRoleNotice
+			}
+			merger.notices.addNode(notice, node.Name)
 		}
 		nodes = append(nodes, node)
+		planned[index] = config.Server{Roles: roles, Directory: config.ResolvePath(hostDirectory, disk)}
 	}
-	return nodes, nil
+	return nodes, merger.recordLayout(host, previous, planned, options.Port)
 }
 
 // findMetadataIndex returns the index of the node that has the metadata role, or -1.
@@ -79,6 +96,9 @@ func (host Host) findMetadataIndex(previous previousNodes, diskByIndex map[int]s
 
 const movedRoleNotice = "Restart one host at a time, with `restripe wait healthy` after each: " +
 	"the metadata role has moved to an empty disk"
+
+const returnedRoleNotice = "If hosts run with the last run's files, restart one at a time, with `restripe wait healthy` " +
+	"after each: the metadata server has returned to its earlier disk"
 
 const changedLinkNotice = "Restart each node before you start a new one on its host: its part of the link has changed"
 
