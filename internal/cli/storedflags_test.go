@@ -65,3 +65,16 @@ func TestDeployReadsOnlyKnownFormatsOfFlags(t *testing.T) {
 	require.Equal(t, 1, exitCode)
 	require.Contains(t, stderr, "unknown format")
 }
+
+// F1567.
+func TestEmptyDiskFlagDropsTheDiskOfAnEarlierRun(t *testing.T) {
+	for _, flag := range []string{"--journal-disk=", "--metadata-disk="} {
+		directory := t.TempDir()
+		expected := deployNode(t, directory, "--disks", "/a,/b")
+		require.NotEqual(t, expected, deployNode(t, directory, flag+"/flash"))
+		// Without admin.yaml, deploy connects to no seed.
+		require.NoError(t, os.Remove(filepath.Join(directory, "admin.yaml")))
+		require.Equal(t, expected, deployNode(t, directory, flag), flag)
+		require.Equal(t, expected, deployNode(t, directory), flag)
+	}
+}

@@ -108,10 +108,13 @@ const movedJournalNotice = "Stop each node and move its journal's files: journal
 // without it. A node without the storage role gets one too, so that it can release its journal.
 func (host Host) selectJournalDirectory(node, previous config.Server, options Options) string {
 	journalDisk := cmp.Or(host.JournalDisk, options.JournalDisk)
-	if journalDisk == "" {
-		return previous.JournalDirectory
+	switch {
+	case journalDisk != "":
+		return filepath.Join(journalDisk, node.Name)
+	case options.DropsJournalDisks:
+		return ""
 	}
-	return filepath.Join(journalDisk, node.Name)
+	return previous.JournalDirectory
 }
 
 // resolveDisks applies the defaults to Disks and MetadataDisk. A metadata server stays on its disk even if the option
@@ -135,7 +138,7 @@ func (host *Host) resolveDisks(previous previousNodes, options Options, hostDire
 		return nil
 	}
 	host.MetadataDisk = cmp.Or(host.MetadataDisk, options.MetadataDisk)
-	if host.MetadataDisk == "" && len(previous) > 0 {
+	if host.MetadataDisk == "" && len(previous) > 0 && !options.DropsMetadataDisks {
 		// The only disk of a host without the storage role follows the disks of its line, if that names any.
 		primary := previous.getPrimaryNode()
 		isSeparate := previous.hasMetadataDisk() || !hasOwnDisks && !slices.Contains(primary.Roles, config.RoleStorage)
