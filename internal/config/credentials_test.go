@@ -2,6 +2,7 @@ package config
 
 import (
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -26,4 +27,27 @@ func TestIssueCredentialsReplacesCertificateOfOtherNode(t *testing.T) {
 	second, err := rpc.LoadCredentials(nodes[1].CredentialsFile)
 	require.NoError(t, err)
 	require.NotEqual(t, first.GetSerial(), second.GetSerial())
+}
+
+// F1568.
+func TestListFilesReturnsEachLinkedFileOnce(t *testing.T) {
+	directory, otherDirectory := t.TempDir(), t.TempDir()
+	alice := Server{Name: "alice", Roles: []Role{RoleAdmin}}
+	alice.CredentialsFile = GetCredentialsPath(filepath.Join(otherDirectory, "people"), alice.Name)
+	require.NoError(t, IssueCredentials(directory, []Server{alice}))
+	adminPath := GetCredentialsPath(otherDirectory, AdminName)
+	require.NoError(t, os.Rename(GetCredentialsPath(directory, AdminName), adminPath))
+	for name, target := range map[string]string{
+		"admin.pem": adminPath, "second.pem": "admin.pem", "dangling.pem": "missing", "directory.pem": ".",
+		AdministratorsSubdirectory: filepath.Dir(alice.CredentialsFile),
+	} {
+		require.NoError(t, os.Symlink(target, filepath.Join(directory, name)))
+	}
+	issuer, err := LoadIssuer(directory)
+	require.NoError(t, err)
+	files, err := issuer.ListFiles()
+	require.NoError(t, err)
+	require.Len(t, files, 2)
+	require.Contains(t, files, adminPath)
+	require.Contains(t, files, alice.CredentialsFile)
 }

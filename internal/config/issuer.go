@@ -164,24 +164,53 @@ func (issuer *Issuer) writeFile(path string, credentials *rpc.Credentials) error
 	return WriteSecretFile(path, encoded)
 }
 
-// ListFiles returns the credentials of the cluster in the directory and below it, by path. It follows no symbolic link
-// but that of the directory itself.
+// ListFiles returns the credentials of the cluster in the directory and below it, by a path without symbolic links. It
+// follows the links to files, but of those to directories only the directory itself and AdministratorsSubdirectory.
 func (issuer *Issuer) ListFiles() (map[string]*rpc.Credentials, error) {
+	directory, err := filepath.Abs(issuer.directory)
+	if err != nil {
+		return nil, err
+	}
 	files := map[string]*rpc.Credentials{}
-	err := fs.WalkDir(os.DirFS(issuer.directory), ".", func(name string, entry fs.DirEntry, err error) error {
-		if err != nil || !entry.Type().IsRegular() || filepath.Ext(name) != ".pem" {
+	if err := issuer.collectFiles(directory, files); err != nil {
+		return nil, err
+	}
+	directory = filepath.Join(directory, AdministratorsSubdirectory)
+	if info, err := os.Stat(directory); err == nil && info.IsDir() {
+		return files, issuer.collectFiles(directory, files)
+	}
+	return files, nil
+}
+
+func (issuer *Issuer) collectFiles(directory string, files map[string]*rpc.Credentials) error {
+	return fs.WalkDir(os.DirFS(directory), ".", func(name string, entry fs.DirEntry, err error) error {
+		if err != nil || filepath.Ext(name) != ".pem" {
 			return err
 		}
-		path := filepath.Join(issuer.directory, name)
-		encoded, err := statefile.ReadText(path)
-		// The directory may hold other PEM files, such as the certificate of the gateways.
+		path, encoded, err := readRegularFile(filepath.Join(directory, name))
+		// The directory may hold other PEM files, such as the certificate of the gateways, or an unreadable link to it.
 		credentials, parseErr := rpc.ParseCredentials(encoded)
 		if parseErr == nil && credentials.GetClusterID() == issuer.GetClusterID() {
 			files[path] = credentials
 		}
-		return err
+		if entry.Type().IsRegular() {
+			return err
+		}
+		return nil
 	})
-	return files, err
+}
+
+// readRegularFile resolves the symbolic links in path. content is nil for any other kind of file.
+func readRegularFile(path string) (resolvedPath string, content []byte, err error) {
+	resolvedPath, err = filepath.EvalSymlinks(path)
+	if err != nil {
+		return "", nil, err
+	}
+	if info, err := os.Stat(resolvedPath); err != nil || !info.Mode().IsRegular() {
+		return "", nil, err
+	}
+	content, err = statefile.ReadText(resolvedPath)
+	return resolvedPath, content, err
 }
 
 // UpdateFile gives the credentials at path the directory's authorities, and a certificate of the one that signs.
