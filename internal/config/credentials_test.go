@@ -51,3 +51,23 @@ func TestListFilesReturnsEachLinkedFileOnce(t *testing.T) {
 	require.Contains(t, files, adminPath)
 	require.Contains(t, files, alice.CredentialsFile)
 }
+
+// F1569.
+func TestReusedNameGetsAFileOfTheCurrentAuthority(t *testing.T) {
+	directory := t.TempDir()
+	node := Server{Name: "disk1", Roles: []Role{RoleStorage}}
+	node.CredentialsFile = GetCredentialsPath(directory, node.Name)
+	require.NoError(t, IssueCredentials(directory, []Server{node}))
+	issuer, err := LoadIssuer(directory)
+	require.NoError(t, err)
+	require.NoError(t, issuer.AddSuccessor())
+	require.NoError(t, issuer.PromoteSuccessor())
+	require.NoError(t, issuer.RemovePredecessor())
+
+	_, err = issuer.ReissueRevokedFile(t.Context(), rpc.NewOSNetwork(nil), node)
+	require.NoError(t, err)
+	credentials, err := rpc.LoadCredentials(node.CredentialsFile)
+	require.NoError(t, err)
+	require.Equal(t, issuer.GetCurrentName(), credentials.Describe().Issuer)
+	require.Equal(t, []string{issuer.GetCurrentName()}, credentials.Describe().Authorities)
+}

@@ -132,6 +132,13 @@ func (issuer *Issuer) ReissueRevokedFile(ctx context.Context, dialer rpc.Dialer,
 	if err != nil {
 		return false, err
 	}
+	// A rotation skips a revoked file, and no seed completes a handshake with one of a former authority.
+	if err := issuer.UpdateFile(node.CredentialsFile, credentials); err != nil {
+		return false, err
+	}
+	if credentials, err = rpc.LoadCredentials(node.CredentialsFile); err != nil {
+		return false, err
+	}
 	isRevoked, hasAnswer := rpc.IsRevokedBySeeds(ctx, dialer, credentials, node.Seeds)
 	if !isRevoked {
 		return hasAnswer, ctx.Err()
