@@ -145,6 +145,39 @@ func (host Host) listExclusiveMembers(members []cluster.Node, nodes, others prev
 	return exclusive
 }
 
+// isRunningWith reports whether members show that the host runs with the files of nodes, and not with those of others.
+func (host Host) isRunningWith(members []cluster.Node, nodes, others previousNodes) bool {
+	isUp := func(member cluster.Node) bool { return member.State == cluster.NodeUp }
+	return slices.ContainsFunc(host.listExclusiveMembers(members, nodes, others), isUp) &&
+		len(host.listExclusiveMembers(members, others, nodes)) == 0
+}
+
+// findRunningNodes returns the former layout with the metadata role with which the host still runs, or nil. A line
+// without roles or metadata_disk keeps those of the last run, but not if that run has yet to take the role off its disk.
+func (host Host) findRunningNodes(previous previousNodes, options Options, merger *overrideMerger) previousNodes {
+	for _, layout := range merger.hostRecords[host.Name].FormerLayouts {
+		former := layout.convertToNodes(filepath.Join(merger.directory, hostsSubdirectory, host.Name))
+		if !slices.Contains(former.listRoles(), config.RoleMetadata) {
+			continue
+		}
+		if members, _ := options.FetchMembers(); host.isRunningWith(members, former, previous) {
+			return former
+		}
+	}
+	return nil
+}
+
+// restoreMetadataRoles returns hosts with the roles of each that has lost the metadata role only in its files.
+func restoreMetadataRoles(previous map[string]previousNodes, hosts []Host, options Options, merger *overrideMerger) []Host {
+	hosts = slices.Clone(hosts)
+	for index, host := range hosts {
+		if host.Roles == nil && !slices.Contains(previous[host.Name].listRoles(), config.RoleMetadata) {
+			hosts[index].Roles = host.findRunningNodes(previous[host.Name], options, merger).listRoles()
+		}
+	}
+	return hosts
+}
+
 const takenNameNotice = "If an earlier run has listed this disk by mistake, first run `deploy` without it: " +
 	"a returning disk has lost its name to the disk"
 
@@ -169,8 +202,7 @@ func (host Host) selectLayoutToRestore(
 	if areRemoved || len(host.listExclusiveMembers(members, previous, former)) > 0 {
 		return layout, false
 	}
-	isFormerRunning := slices.ContainsFunc(host.listExclusiveMembers(members, former, previous),
-		func(member cluster.Node) bool { return member.State == cluster.NodeUp })
+	isFormerRunning := host.isRunningWith(members, former, previous)
 	restoredDisks := former.assignIndexes(host.listDirectories(), hostDirectory)
 	for index, disk := range previous.assignIndexes(host.listDirectories(), hostDirectory) {
 		if !isFormerRunning && restoredDisks[index] != disk && isSameDisk(disk, previous[index].Directory, hostDirectory) {

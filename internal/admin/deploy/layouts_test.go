@@ -65,6 +65,24 @@ func TestOriginalArgumentsUndoAMistakenRun(t *testing.T) {
 	}
 }
 
+// F1585.
+func TestDeletedFieldIsKeptOnlyIfTheHostRunsWithIt(t *testing.T) {
+	const original = "a disks=/a,/b\nb roles=metadata,gateway"
+	for _, field := range []string{"metadata_disk=/ssd", "roles=storage"} {
+		deployment := newTestDeployment(t)
+		expected := deployment.loadNodes(original)
+		deployment.options.MetadataHostCount, deployment.options.GatewayCount = 1, 1
+		changedList := "a disks=/a,/b " + field + "\nb roles=metadata,gateway"
+		deployment.options.FetchMembers = newMembers(expected)
+		deployment.loadNodes(changedList)
+		require.Equal(t, expected, deployment.loadNodes(original), field)
+
+		expected = deployment.loadNodes(changedList)
+		deployment.options.FetchMembers = newMembers(expected)
+		require.Equal(t, expected, deployment.loadNodes(original), field)
+	}
+}
+
 func TestCorrectedRunEqualsOneWithoutTheMistake(t *testing.T) {
 	deployment := newTestDeployment(t)
 	deployment.options.FetchMembers = newMembers(deployment.loadNodes("a disks=/a,/b"))

@@ -18,6 +18,11 @@ func (host Host) planNodes(
 	previous previousNodes, options Options, merger *overrideMerger,
 ) (nodes []config.Server, err error) {
 	hostDirectory := filepath.Join(merger.directory, hostsSubdirectory, host.Name)
+	if cmp.Or(host.MetadataDisk, options.MetadataDisk) == "" && previous.hasMetadataDisk() {
+		if running := host.findRunningNodes(previous, options, merger); running != nil && !running.hasMetadataDisk() {
+			options.DropsMetadataDisks = true
+		}
+	}
 	if err := host.resolveDisks(previous, options, hostDirectory); err != nil {
 		return nil, err
 	}
