@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/admin/dataadmin"
+	"restripe/internal/base/clock"
 	"restripe/internal/cluster/redundancy"
 	"restripe/internal/control/ranges/rangestest"
 	"restripe/internal/devtools/workload"
@@ -243,12 +244,20 @@ func testDownloadOfDeletedContent(c *transferCluster) {
 	body, _, _, err := c.core.GetObject(c.ctx, c.bucket, "key", minio.GetObjectOptions{})
 	require.NoError(c.t, err)
 	defer body.Close()
+	// The gateway ends a download that makes no progress for a minute. This rate reads under 8 MiB within testTimeout.
+	var downloaded bytes.Buffer
+	stopReading := sync.OnceFunc(clock.StartRepeating(c.ctx, time.Second, func(context.Context) bool {
+		_, err := io.CopyN(&downloaded, body, 64<<10)
+		return assert.NoError(c.t, err)
+	}))
+	defer stopReading()
 	c.moveBucket()
 	require.NoError(c.t, c.core.RemoveObject(c.ctx, c.bucket, "key", minio.RemoveObjectOptions{}))
 	require.EqualValues(c.t, len(content), c.collectGarbage().LogicalBytes)
-	downloaded, err := io.ReadAll(body)
+	stopReading()
+	_, err = downloaded.ReadFrom(body)
 	require.NoError(c.t, err)
-	require.True(c.t, bytes.Equal(content, downloaded))
+	require.True(c.t, bytes.Equal(content, downloaded.Bytes()))
 }
 
 func testPackingOfForeignContents(c *transferCluster) {
@@ -381,6 +390,16 @@ func TestPowerLossesDuringTransfersLoseNoData(t *testing.T) {
 	})
 	t.Cleanup(traffic.StopWorkers)
 	for round, profile := range []erasure.Profile{wideProfile, narrowProfile, wideProfile} {
+		// Packing skips the volumes in conversion, and each wave cancels the running moves. On a slow machine, waves that
+		// follow each other at once can thus leave no packed row for any power loss.
+		if round == 2 {
+			c.waitUntil("a row has been packed", func() string {
+				if packing := c.getStatus().Packing; packing.PackedBytes == 0 {
+					return fmt.Sprintf("%+v", packing)
+				}
+				return ""
+			})
+		}
 		added := c.putObjects(fmt.Sprint("static/", round, "/"), mixedSizes)
 		c.startConversion(profile)
 		c.waitForTransfers(shuffler, 10)
