@@ -2,6 +2,7 @@ package test
 
 import (
 	"crypto/tls"
+	"io"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -158,6 +159,18 @@ func TestStatusReportsExpiredCertificate(t *testing.T) {
 	require.Regexp(t, `Warning: +S3 clients can reject gateway n00: certificate \S+ expired at 2010`,
 		cluster.runAdminCommand("status"))
 	require.Contains(t, cluster.runAdminCommand("status"), "no gateway has both a valid certificate")
+	// F804. A load balancer may accept the expired certificate.
+	client.Transport = &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, DisableKeepAlives: true}
+	waitUntil(t, "the readiness names the certificate", func() bool {
+		response, err := client.Get(manifest.S3Endpoints[0] + "/-/ready")
+		if err != nil {
+			return false
+		}
+		defer response.Body.Close()
+		body, err := io.ReadAll(response.Body)
+		require.Equal(t, http.StatusServiceUnavailable, response.StatusCode)
+		return err == nil && strings.Contains(string(body), "outside its validity period")
+	})
 	waitUntil(t, "the gateway has logged the expiry", func() bool {
 		log, err := os.ReadFile(cluster.getManifestNode("n00").LogFile)
 		return err == nil && regexp.MustCompile(`WARN.*expired at 2010`).Match(log)

@@ -9,10 +9,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/admin/statusadmin"
+	"restripe/internal/admin/waveadmin"
 	"restripe/internal/config"
 	"restripe/internal/devtools/workload"
 )
@@ -207,6 +209,37 @@ func TestJournalOnFlashIsAdoptedAndReplaced(t *testing.T) {
 	c.runAdminCommand("wait", "healthy")
 	c.killNodes(c.storageNames[3:6]...)
 	require.NoError(t, c.client.VerifyObjects(t.Context(), objects))
+}
+
+// F802.
+func TestReplacedDiskBesideAJournalOnFlashCountsAsAFailure(t *testing.T) {
+	c := startRoleCluster(t, 1, "1h")
+	name := c.storageNames[0]
+	getFailureCount := func() int {
+		return decodeJSON[waveadmin.AdviceReport](t, c.runAdminCommand("cohort", "list", "--json")).Cohorts[0].Own.FailureCount
+	}
+	c.killNodes(name)
+	node := c.nodes[name]
+	node.JournalDirectory = c.getPath(name, ".flash")
+	c.nodes[name] = node
+	c.setRoles(name, config.RoleStorage)
+	require.NoError(t, os.Rename(c.getPath(name, "/journal"), node.JournalDirectory))
+	c.startNodes(name)
+	c.waitUntilUp(name)
+	c.runAdminCommand("wait", "healthy")
+	require.Zero(t, getFailureCount())
+
+	// The root observes the disks once per second, and counts no replacement before its first observation of a node.
+	for replacementCount := 0; getFailureCount() == 0; replacementCount++ {
+		require.Less(t, replacementCount, 20, "the cohort has counted no replacement")
+		c.killNodes(name)
+		require.NoError(t, os.RemoveAll(node.Directory))
+		require.NoError(t, os.Mkdir(node.Directory, 0o700))
+		requireSuccess(t, c.newNodeCommand("format", name))
+		c.startNodes(name)
+		c.waitUntilRegistered(name)
+		time.Sleep(time.Second)
+	}
 }
 
 func TestCopiedDirectoryReplacesOnlyAStoppedNode(t *testing.T) {
