@@ -74,6 +74,8 @@ type site struct {
 	routers           []*routing.Router
 	// minCounts has the highest count of each tablet and key that any client has seen.
 	minCounts [][keyCount]atomic.Int64
+	// elapsedTimes has the durations of the reads of all phases, including the pauses of their gateways.
+	elapsedTimes []time.Duration
 }
 
 func startSite(t *testing.T, credentials *rpc.Credentials) *site {
@@ -156,6 +158,7 @@ func (s *site) runClients(t *testing.T, duration time.Duration) (durations []tim
 			defer mutex.Unlock()
 			if !isWrite {
 				durations = append(durations, s.gateways[gatewayIndex].measureRunningTime(startedAt))
+				s.elapsedTimes = append(s.elapsedTimes, time.Since(startedAt))
 			}
 		})
 	}
@@ -203,9 +206,15 @@ func TestSlowServersDoNotSetTheTailOfReads(t *testing.T) {
 		t.Cleanup(func() { time.Sleep(2 * time.Minute) })
 		s := startSite(t, credentials)
 		s.runClients(t, 5*time.Second)
+		s.elapsedTimes = nil
 		s.measurePhase(t, "no slow server", normalPauses, 0)
 		s.measurePhase(t, "1 slow server", normalPauses, 1)
 		s.measurePhase(t, "3 slow servers", normalPauses, 3)
 		s.measurePhase(t, "1 slow, all busy", busyPauses, 1)
+		// One pause of a gateway is far below 1% of all phases together.
+		slices.Sort(s.elapsedTimes)
+		elapsedP99 := s.elapsedTimes[len(s.elapsedTimes)*99/100]
+		t.Log("p99 of all phases, with the gateways' pauses:", elapsedP99)
+		assert.Less(t, elapsedP99, maxP99)
 	})
 }
