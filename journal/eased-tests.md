@@ -38,23 +38,23 @@ The simulator's placement is not seeded, so the first two are not deterministic.
 
 ## Open
 
-Two tests each failed in 1 of 20 runs, while six cores also ran four or more other clusters. Neither failure was traced.
+`TestBackgroundMoveLeavesNoDeletedByteInADestinationThatARequestHasSealed` timed out once in 20 runs before the destination was dropped, while six cores also ran four or more other clusters. That was not traced. It passed 230 further runs, with two to six clusters on one core.
+The other failure of those runs is [F1480](bugs/f1480-idle-download-in-a-test-of-pins.md).
 
-- `TestBackgroundMoveLeavesNoDeletedByteInADestinationThatARequestHasSealed` timed out before the destination was dropped.
-- The case `pins` of `TestContentsStayUsableAfterTheirKeysMove` took 78 s instead of 8, and a collection freed the content of its download. The test does not read meanwhile, and a gateway ends a download that stalls for a minute.
+The scenario of `TestNodesShareTheCapOfTheirMachine` gave 0.750 to 0.821 in 13 further runs. The test is unchanged.
 
 ## Independent check
 
 A second model-run review read the changes, and ran nine of the tests once. It found the others as strict as their originals, and these still weaker:
 
-| Test | What it permits |
-|---|---|
-| `TestDeletingEverythingLeavesUnderOnePercent` | 1% right after `gc` instead of 0.3%. Baseline and growth together may approach 2% |
-| `TestSlowServersDoNotSetTheTailOfReads` | The gateway's pauses are subtracted |
-| `TestSaturatedLinkLimitsConcurrentReads` | 120 calls with the probes, instead of 80 |
-| `TestWritesSurviveTheLossOfADeclaredHost` | A narrow first write |
-| L65 | Shared writes in a layout without spare nodes |
-| K38 | Only two rounds of faults per basis |
+| Test | What it permits | Since then |
+|---|---|---|
+| `TestDeletingEverythingLeavesUnderOnePercent` | 1% right after `gc` instead of 0.3%. Baseline and growth together may approach 2% | Unchanged. One run had a baseline of 0.94% and a sum of 1.31%, so the sum cannot be held to 1%. Unreleased outcomes exceed 0.3% (F1362) |
+| `TestSlowServersDoNotSetTheTailOfReads` | The gateway's pauses are subtracted | The limit also applies to the whole times of all phases together. Their p99 was 14 to 20 ms |
+| `TestSaturatedLinkLimitsConcurrentReads` | 120 calls with the probes, instead of 80 | Unchanged. The probes overlap by design, and took the total to 84 |
+| `TestWritesSurviveTheLossOfADeclaredHost` | A narrow first write | Unchanged. That write is correct while the gateway avoids two nodes of one host |
+| L65 | Shared writes in a layout without spare nodes | Unchanged, as chosen above |
+| K38 | Only two rounds of faults per basis | Unchanged. More rounds would lengthen CI, and were not tried |
 
 Another review found `TestConfirmationIncludesTheWholeRenamedRack` weaker, which had dropped a layout. It has that layout again, and runs at levels 4 and 5.
 The layout is now a renaming, so both nodes are confirmed instead of one. Two others check that a move confirms only the selected node.

@@ -16,3 +16,5 @@
 - **Cost.** One more record per open upload. A customer whose objects average under 4 KiB is refused before its bytes reach the quota.
 - **What remains.** The bound is proportional to the quota. A quota of 1 TiB admits 268 million records, and a record with the largest key, headers and tags has several KiB. So a large quota can still exceed small metadata disks. Closing that needs a limit of records that the operator sets, or shares of each tablet's space. Uploads from before level 5 are not counted.
 - **Expected failure.** In `f1079_large_quota_fills_the_metadata.py`, 12,000 to 18,000 empty objects under a quota of 1 TiB make a metadata disk of 256 MiB refuse another customer's PUT.
+
+**Without the fix.** `TestCustomers/quota_of_records` fails if the root never reports the limit, and also if a deletion still adds a redundant marker.

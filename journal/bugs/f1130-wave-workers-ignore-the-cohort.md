@@ -6,3 +6,5 @@
 - **Fix.** During a wave, conversions do not count the storage nodes of other cohorts, or of paused ones. Repair and packing still count all nodes.
 - **Test.** `TestWaveHasWorkersForItsOwnCohorts`.
 - **Cost.** A conversion outside the wave's cohorts, as after a change of a label, shares the wave's workers.
+
+**Without the fix.** The test fails if a conversion counts all nodes.

@@ -5,3 +5,5 @@
 - **Fix.** One view groups the files by volume. That halves the confirmed reads of a query, and reads a record once instead of up to 30 times.
 - **Test.** `TestQueryReadsEachVolumeRecordOnce`. The gain in time was not measured.
 - **Cost.** None.
+
+**Without the fix.** The test fails if the record is read again for each file.

@@ -13,3 +13,5 @@
 - **Cost.** A field in `identity.json` and in the node's record, and about 10 bytes per node in the cohort's record.
 - **Limit.** A disk that an earlier binary has formatted is not counted.
 - **Tests.** `TestEmptyDiskOfANodeThatKeepsItsIDCountsOnce`, `TestOnlyAnEmptyShardDiskGetsANewDiskID`. The script passes.
+
+**Without the fix.** `TestEmptyDiskOfANodeThatKeepsItsIDCountsOnce` fails if the record counts nothing, and `TestOnlyAnEmptyShardDiskGetsANewDiskID` if `format` sets no ID. Neither reaches the observer's call, so `TestReplacedDiskBesideAJournalOnFlashCountsAsAFailure` was added. It runs real processes, and fails without that call.

@@ -18,3 +18,5 @@
   Below level 5, gateways that all lack the key cause only the warning, and no outage in `status`.
 - **Tests.** `TestGatewayThatCannotServeDoesNotRemain`, `TestIdleGatewayProbesEnoughStorageNodesToFindItsIsolation`, and the outage in `TestStatusReportsExpiredCertificate`.
   `checkLostMasterKey` had waited for a healthy cluster while no gateway served, and now waits for exactly that outage. The three scripts pass.
+
+**Without the fix.** `TestGatewayThatCannotServeDoesNotRemain` fails if any gateway that is up counts, `TestStatusReportsExpiredCertificate` without the outage, and `TestIdleGatewayProbesEnoughStorageNodesToFindItsIsolation` without the sample. No test had read `/-/ready` with an expired certificate. `TestStatusReportsExpiredCertificate` now does, and gets 200 without that check. Only the script of F822 cuts a real gateway off from the storage nodes alone.

@@ -17,3 +17,5 @@
 - **Cost.** A node that gives up a mount when it is formatted needs a new name or directory. After a `format` without seeds, a storage node with a new mount needs a second one, even if it hides nothing. A restore counts it as missing.
 - **Limit.** The map has the mounts from level 5 on. A mount is recognized by its device, so a bind mount within one file system is none.
 - **Tests.** `TestFormatWithChangedMountsIsRefusedAlsoWithoutSeeds`, `TestFindHidingMountPoint`.
+
+**Without the fix.** `TestFormatWithChangedMountsIsRefusedAlsoWithoutSeeds` fails if a missing mount is accepted, and also if a `format` without seeds sets no flag.

@@ -24,3 +24,5 @@ A version whose ACL has a grant to another than its owner is not copied, and fai
 **Below level 5.** Nothing records an import there, so such a bucket equalled one before its first import. That was at first a known issue. A bucket's record now says whether it was created at level 5, and a gateway refuses an imported version for any other bucket without `--restore-deleted`. `TestStoredFixture` checks it for each released format. The cost: such a bucket needs the flag for every import, also its first, and the previous release's `import`, which lacks the flag, is refused by upgraded gateways. A gateway that still runs that release refuses nothing.
 
 **Limit.** Nothing records an import into a bucket that has been deleted as a whole. A new bucket of its name equals one before its first import, which must be admitted.
+
+**Without the fix.** All four cases of `TestImportRestoresNoDeletedVersion` fail without the tablet's refusal, and `TestImportKeepsProtection/ACLs` without the check of the grants. `TestImportStateOutlastsTransfersAndRestores` fails if a transfer drops the state, and if a restore does. `TestStoredFixture` fails for the formats 1 to 4 without the gateway's refusal.
