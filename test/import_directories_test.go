@@ -90,6 +90,16 @@ func TestImportFindsKeysThatRecursiveListingsHide(t *testing.T) {
 				require.ElementsMatch(t, hiddenKeys, failedKeys)
 			}
 		}},
+		{"store that repeats start-after without encoding", "", func(_ *testing.T, run mockImport) {
+			run.addVersion("x.versions/key", "content")
+			run.intercept = func(request *http.Request, response *httptest.ResponseRecorder) {
+				if isListing(request) {
+					element := "<StartAfter>" + request.URL.Query().Get("start-after") + "</StartAfter><MaxKeys>"
+					response.Body = bytes.NewBufferString(strings.Replace(response.Body.String(), "<MaxKeys>", element, 1))
+				}
+			}
+			run.requireSuccess("--prefix", "x.versions/")
+		}},
 		{"parts of a multipart upload", "", func(t *testing.T, run mockImport) {
 			run.emulateDirectories()
 			run.addVersion(".uploads/"+strings.Repeat("a", 40)+"_"+strings.Repeat("0", 32)+"/0001.part", "part")

@@ -46,8 +46,8 @@ func (run *importer) visitDirectories(ctx context.Context, visit keyVisitor) err
 func (walk *directoryWalk) visitPrefix(ctx context.Context, prefix string) error {
 	startAfter, entryCount, isHidden := "", 0, hiddenDirectoryPattern.MatchString(prefix)
 	if isHidden {
-		// SeaweedFS removes a final delimiter from start-after.
-		startAfter = prefix + "\x01"
+		// SeaweedFS removes a final delimiter from start-after, and rclone repeats a control character as invalid XML.
+		startAfter = prefix + " "
 	}
 	for !walk.isFlatNamespace.Load() {
 		page, err := walk.source.fetchDirectoryPage(ctx, prefix, startAfter)
