@@ -34,21 +34,6 @@ func (node Node) getRackPair() rackPair {
 	return rackPair{strings.ToLower(node.Rack), strings.ToLower(node.getConfiguredRack())}
 }
 
-// FindRecordedRack returns the rack that is recorded for all nodes whose files have configuredRack. That is another one
-// while a renaming or division is unconfirmed. It returns configuredRack if there is none, or several.
-func (current *Map) FindRecordedRack(configuredRack string) (rack string) {
-	for _, node := range current.Nodes {
-		if !IsSameRack(node.getConfiguredRack(), configuredRack) || node.getRackPair() == (rackPair{}) {
-			continue
-		}
-		if rack != "" && rack != node.Rack {
-			return configuredRack
-		}
-		rack = node.Rack
-	}
-	return cmp.Or(rack, configuredRack)
-}
-
 // updateUnifiedRacks sets unifiedRack in the nodes of next, which is previous after delta. It reports whether that has
 // changed any node's value.
 func updateUnifiedRacks(previous, next *Map, delta Delta) (hasChangedRacks bool) {

@@ -16,7 +16,7 @@ The map now tolerates that state. Each copy derives the racks from its present r
 - A pair of a recorded and a configured name is a renaming if most nodes with either name have it. Recorded racks that renamings connect count as one (`Node.GetRack`), which is safe whether the records or the files are right.
 - Any other change is a move, with the rack conflict of L9. It concerns at most half of the nodes with either name.
 
-The inheritance at the registration (`newFirstRecord`, `FindRecordedRack`) was deleted, and has returned with [F1382](f1382-new-hosts-in-a-divided-rack.md). The joins now [rank above the recorded racks](f1460-f1461-joined-racks-in-moves.md), instead of replacing them.
+The inheritance at the registration (`newFirstRecord`, `FindRecordedRack`) is deleted. Its return for [F1382](f1382-new-hosts-in-a-divided-rack.md) lost data, and was reverted. The joins now [rank above the recorded racks](f1460-f1461-joined-racks-in-moves.md), instead of replacing them.
 
 | Option | Why not |
 |---|---|

@@ -107,8 +107,6 @@ func ClaimName(editor mapstore.Editor, holders map[string]cluster.Node, info clu
 		delete(holders, node.Name)
 	}
 	switch {
-	case !isHeld && !isKnown:
-		node = newFirstRecord(editor, info)
 	case !isHeld || holder.ID == info.ID:
 	case hasName:
 		holder.Name = node.Name
@@ -140,17 +138,6 @@ func ClaimName(editor mapstore.Editor, holders map[string]cluster.Node, info clu
 	holders[info.Name] = next
 	editor.UpdateNode(node, next)
 	return nil
-}
-
-// newFirstRecord returns the record that precedes a node with a new name. A node that joins a renamed or divided rack
-// before the confirmation inherits the recorded rack. The others would otherwise seem to have moved into its rack.
-func newFirstRecord(editor mapstore.Editor, info cluster.NodeInfo) (node cluster.Node) {
-	if editor.FormatVersion >= release.Level5 && (info.HasRole(config.RoleStorage) || info.HasRole(config.RoleMetadata)) {
-		if rack := editor.FindRecordedRack(info.Rack); !cluster.IsSameRack(rack, info.Rack) {
-			node.Rack, node.Cohort = rack, info.Cohort
-		}
-	}
-	return node
 }
 
 // newReplacedNode returns the record of a node whose name a new disk has taken.

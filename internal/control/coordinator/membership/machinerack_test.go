@@ -82,17 +82,25 @@ func TestNewHostCountsInARenamedRack(t *testing.T) {
 	}
 }
 
-// F1382.
-func TestNewHostJoinsADividedRackUnderItsRecordedName(t *testing.T) {
-	labels := cluster.NodeLabels{Rack: "hall1-r0", Cohort: "c0"}
-	f := newMachineFixture(t, release.Level5, wideHostProfile, 5, 4)
-	f.editNodes(func(node *cluster.Node) { node.UnconfirmedLabels = &labels }, 1)
-	current := f.addDisk(func(info *cluster.NodeInfo) {
-		info.Address, info.Machine, info.Rack = getHostAddress(10, 91), 77, labels.Rack
-	})
-	require.Empty(t, listConflictIDs(current))
-	require.Equal(t, cluster.NodeUp, current.Nodes[91].State)
-	require.ElementsMatch(t, []topology.NodeID{1, 91}, cluster.ListNodeIDs(current.ListRenamedRackNodes(current.Nodes[91])))
+// F1591, F1595.
+func TestNewHostInheritsNoRackFromWrongFiles(t *testing.T) {
+	for rack, idsByConfiguredRack := range map[string]map[string][]topology.NodeID{
+		"r5": {"r5": {1}},
+		"r1": {"r1": {1, 2, 3, 4}, "r0": {5, 6, 7, 8}},
+	} {
+		t.Run(rack, func(t *testing.T) {
+			f := newMachineFixture(t, release.Level5, wideHostProfile, 5, 4)
+			for configuredRack, ids := range idsByConfiguredRack {
+				labels := cluster.NodeLabels{Rack: configuredRack, Cohort: "c0"}
+				f.editNodes(func(node *cluster.Node) { node.UnconfirmedLabels = &labels }, ids...)
+			}
+			current := f.addDisk(func(info *cluster.NodeInfo) {
+				info.Address, info.Machine, info.Rack = getHostAddress(10, 91), 77, rack
+			})
+			require.Equal(t, rack, current.Nodes[91].Rack)
+			require.Empty(t, current.ListRenamedRackNodes(current.Nodes[91]))
+		})
+	}
 }
 
 // F1186. The other nodes are still recorded as up, as after a cold start.

@@ -1,17 +1,21 @@
 #!/usr/bin/env python3
-"""New hosts that start under a rack's new name before its other nodes mark the first of those down.
+"""New hosts that join a divided or renamed rack before `node confirm` mark its running nodes down.
 
-Promise: docs/guide/nodes.md: a renaming has no conflict, and the restart loop fails no request.
-Trigger: all racks are renamed and get one new host, which starts first. The manual's restart loop then hangs at its first host:
-that node is down with `rack conflict`. With --divide-first, one node of each rack gets the new name before the new hosts, which passes.
+Promise: docs/guide/nodes.md: a renaming or division "has no conflict".
+Trigger: one storage node of each of 6 racks moves into a new rack of its own. The cluster is healthy, and only warns. Then one new host joins each new rack.
+What happens: the 6 moved nodes go down with `rack conflict`. `status` reports a negative tolerance and the outage "reads are refused", although every
+node runs and every GET succeeds. They are lost after the repair delay.
+With --rolling-restart, all racks are renamed and get one new host, which starts first (the order of F1187). The manual's restart loop then
+hangs at its first host: that node is down with `rack conflict`, and `maintenance end --wait` has no timeout.
 Control: the same steps without new hosts.
-Cause: the records equal those of a node that has moved into an existing rack; see findRackRenamings.
+Cause: findRackRenamings (internal/cluster/unifiedracks.go) counts the nodes that were first recorded under the new name in configuredCounts, so each
+new host counts against the renaming that it joins.
 """
 from placement_common import *
 
 enter_sandbox("2g")
 set_script_timeout(240)
-IS_ROLLING_RESTART = "--divide-first" not in sys.argv
+IS_ROLLING_RESTART = "--rolling-restart" in sys.argv
 cluster = Cluster(3, 18, 1, extra_config=NO_READ_CACHE).start("--tablets", "2", "--profile", "12+3")
 client = cluster.create_client()
 bodies = put_objects(client, generate_bodies("object", 6, 13 * MIB))
