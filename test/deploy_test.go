@@ -57,6 +57,9 @@ func TestDeployment(t *testing.T) {
 	_, err := fmt.Sscanf(output, "RESTRIPE_ACCESS_KEY=%s\nRESTRIPE_SECRET_KEY=%s\n", &accessKey, &secretKey)
 	require.NoError(t, err)
 	waitForNodes(9)
+	_, stderr, err := captureOutput(newCommand(t, environment, executable, "init"))
+	require.Error(t, err)
+	require.Contains(t, stderr, "already initialized, and this run has stored no S3 key")
 	reservation.client = newBucketClient(t, []string{
 		fmt.Sprintf("http://127.0.0.1:%d", reservation.basePort+1),
 	}, accessKey, secretKey)

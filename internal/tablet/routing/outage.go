@@ -79,7 +79,7 @@ func (r *route) assessOutage() {
 		o.cause = nil
 		return
 	case o.noQuorumDuration > noQuorumTimeout && memberCount == 0:
-		o.cause = errors.New("none of its members answers")
+		o.cause = errors.New("none of its members answers, or it does not exist yet, as before `init` or a restore")
 	case o.noQuorumDuration > noQuorumTimeout:
 		o.cause = fmt.Errorf("only %d of its %d members answer, which is not a quorum (no answer from %s)",
 			len(answering), memberCount, r.joinAbsentAddresses(answering))

@@ -54,7 +54,7 @@ func TestOutageIsReportedAsSoonAsItsEvidenceAllows(t *testing.T) {
 		"3 refuse, 1 is paused": {[]probeState{refusing, refusing, refusing, paused, answering, answering, answering}, noQuorumTimeout, "only 3 of its 7"},
 		"the 4th has restarted": {[]probeState{refusing, refusing, refusing, restartedMember, answering, answering, answering}, noQuorumTimeout, "only 3 of its 7"},
 		"a new member may lead": {[]probeState{refusing, refusing, refusing, refusing, paused, paused, paused, {isInFlight: true}}, noQuorumTimeout, "only 0 of its 7"},
-		"no member is known":    {nil, noQuorumTimeout, "none of its members answers"},
+		"no member is known":    {nil, noQuorumTimeout, "none of its members answers, or it does not exist yet"},
 	} {
 		r := newProbedRoute(test.states...)
 		require.InDelta(t, test.expectedDelay, measureOutageDelay(r), float64(probeInterval), name)

@@ -38,7 +38,8 @@ func initializeCluster(
 			return err
 		}
 		if _, exists, err := mapstore.ReadConfig(transaction); exists || err != nil {
-			return cmp.Or(err, errkind.Conflict.Errorf("the cluster is already initialized"))
+			return cmp.Or(err, errkind.Conflict.Errorf(
+				"the cluster is already initialized, and this run has stored no S3 key: `restripe key create` adds one"))
 		}
 		request.FirstKey.CreatedAt = transaction.GetTime()
 		if err := access.PutFirstKey(transaction, request.FirstKey, request.Ring); err != nil {
