@@ -32,6 +32,8 @@ func isLaterPage(request *http.Request) bool {
 	return query.Has("continuation-token") || query.Has("key-marker") || query.Has("start-after")
 }
 
+func formatULID(sequenceNumber int) string { return fmt.Sprintf("01K%023d", sequenceNumber) }
+
 func formatLockDocument(mode minio.RetentionMode, dayCount int) string {
 	return fmt.Sprintf("<ObjectLockConfiguration><ObjectLockEnabled>Enabled</ObjectLockEnabled><Rule><DefaultRetention>"+
 		"<Mode>%s</Mode><Days>%d</Days></DefaultRetention></Rule></ObjectLockConfiguration>", mode, dayCount)
@@ -281,6 +283,28 @@ func TestImportReadsListingsOfOtherStores(t *testing.T) {
 			run.requireFailure("but no version of it", "--verify")
 		}},
 		{"order of versitygw", "", checkOrder(versitygwOrder)},
+		// F1543.
+		{"delete markers and versions of one second in versitygw", minio.Enabled, func(_ *testing.T, run mockImport) {
+			run.order, run.pageSize = versitygwOrder, 4
+			// Each bit of pattern selects a version or a delete marker.
+			for pattern := range 1 << 5 {
+				for index := range 5 {
+					added := run.addVersion(fmt.Sprint(pattern), []string{"content"}[:pattern>>index&1]...)
+					added.id, run.now = formatULID(run.versionCount), added.modifiedAt
+				}
+			}
+			run.requireExactCopy()
+		}},
+		{"null version in the second of a delete marker of versitygw", minio.Enabled, func(_ *testing.T, run mockImport) {
+			run.order = versitygwOrder
+			marker := run.addVersion("key")
+			marker.id, run.now = formatULID(1), marker.modifiedAt
+			run.addVersion("key", "suspended").id = "null"
+			run.addVersion("key", "latest").id = formatULID(2)
+			run.requireFailure("does not list the order")
+			run.removeVersion("key", marker.id)
+			run.requireExactCopy()
+		}},
 		{"order of SeaweedFS", "", checkOrder(seaweedOrder)},
 		{"page that ends within an earlier key than its marker's", "", func(t *testing.T, run mockImport) {
 			run.order, run.pageSize, run.walksDirectories = seaweedOrder, 4, true

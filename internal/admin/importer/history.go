@@ -1,10 +1,16 @@
 package importer
 
 import (
+	"regexp"
 	"slices"
 
 	"restripe/internal/metadata"
 )
+
+// ulidPattern matches the version IDs of versitygw. They begin with a time in milliseconds, and it orders versions by them.
+var ulidPattern = regexp.MustCompile(`^[0-7][0-9A-HJKMNP-TV-Z]{25}$`)
+
+func isULID(id metadata.VersionID) bool { return ulidPattern.MatchString(string(id)) }
 
 // version is what both stores list of a version or delete marker.
 type version struct {
@@ -87,14 +93,44 @@ func sortEntries(entries []listedEntry, hasMarkerOrder bool) ([]listedEntry, err
 	if len(latest) != 1 {
 		return nil, errDifferent.Errorf("the source lists %d versions with IsLatest, expected 1", len(latest))
 	}
+	if !hasMarkerOrder {
+		if err := checkNullOrder(others); err != nil {
+			return nil, err
+		}
+	}
 	return append(latest, others...), nil
+}
+
+// checkNullOrder fails if a delete marker and a version of versitygw have the same date, and one has no ULID to order them.
+func checkNullOrder(noncurrent []listedEntry) error {
+	index := slices.IndexFunc(noncurrent, func(entry listedEntry) bool { return entry.VersionID == metadata.NullVersion })
+	if index < 0 {
+		return nil
+	}
+	null := noncurrent[index]
+	for _, entry := range noncurrent {
+		if entry.isDeleteMarker() != null.isDeleteMarker() && entry.LastModified.Equal(null.LastModified) &&
+			isULID(entry.VersionID) {
+			return errDifferent.Errorf("the source does not list the order of versions null and %s, which have the same date",
+				entry.VersionID)
+		}
+	}
+	return nil
+}
+
+// isNewerThan prefers ULIDs, because the dates of versitygw have whole seconds.
+func (entry listedEntry) isNewerThan(other listedEntry) bool {
+	if isULID(entry.VersionID) && isULID(other.VersionID) {
+		return entry.VersionID > other.VersionID
+	}
+	return entry.LastModified.After(other.LastModified)
 }
 
 // insertEntry adds the next entry of a listing to sorted, which has the newest first.
 func insertEntry(sorted []listedEntry, entry listedEntry, hasMarkerOrder bool) []listedEntry {
 	index := len(sorted)
-	for index > 0 && entry.LastModified.After(sorted[index-1].LastModified) &&
-		(entry.VersionID == metadata.NullVersion || !hasMarkerOrder && sorted[index-1].isDeleteMarker()) {
+	for index > 0 && (entry.VersionID == metadata.NullVersion || !hasMarkerOrder && sorted[index-1].isDeleteMarker()) &&
+		entry.isNewerThan(sorted[index-1]) {
 		index--
 	}
 	return slices.Insert(sorted, index, entry)
