@@ -621,6 +621,36 @@ func TestImportKeepsProtection(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, []any{minio.Compliance, uint(365)}, []any{*mode, *dayCount})
 		}},
+		// F1540.
+		{"default retention that versitygw stores with no version", minio.Enabled, func(t *testing.T, run mockImport) {
+			requireFailedKeyCount := func(expectedCount int) {
+				for _, flags := range [][]string{nil, {"--verify"}} {
+					require.Len(t, run.requireFailure("lacks the default retention", flags...).Failures, expectedCount)
+				}
+				require.Equal(t, run.observeHistories(), run.fetchTarget())
+			}
+			setRetention := func(mode minio.RetentionMode, rest time.Duration) {
+				run.documents["retention"] = fmt.Sprintf("<Retention><Mode>%s</Mode><RetainUntilDate>%s</RetainUntilDate></Retention>",
+					mode, time.Now().Add(rest).UTC().Format(time.RFC3339))
+			}
+			run.documents["object-lock"] = formatLockDocument(minio.Compliance, 30)
+			run.addVersion("key", "content").id = "null"
+			run.addVersion("marker").id = formatULID(1)
+			run.requireExactCopy()
+			run.addVersion("ulid", "first").id = formatULID(2)
+			run.addVersion("ulid", "second").id = formatULID(3)
+			requireFailedKeyCount(1)
+			run.intercept = func(_ *http.Request, response *httptest.ResponseRecorder) {
+				response.Header().Set("Server", "VERSITYGW")
+			}
+			requireFailedKeyCount(2)
+			setRetention(minio.Governance, -time.Hour)
+			run.requireExactCopy()
+			setRetention(minio.Governance, time.Hour)
+			requireFailedKeyCount(2)
+			setRetention(minio.Compliance, time.Hour)
+			run.requireExactCopy()
+		}},
 		{"ACLs", "", func(t *testing.T, run mockImport) {
 			run.addVersion("private", "content")
 			run.addVersion("shared", "content")

@@ -46,6 +46,8 @@ type bucket struct {
 	core          *minio.Core
 	transport     *http.Transport
 	configuration bucketConfiguration
+	// isVersityGateway is set by fetchSetting, from the Server header.
+	isVersityGateway bool
 	// startedAt is the start of the command by the clock of a source.
 	startedAt time.Time
 	// markerKeys has the keys after which a listing of a source's versions has continued on another page.

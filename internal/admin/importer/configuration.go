@@ -68,6 +68,7 @@ func (b *bucket) fetchSetting(ctx context.Context, subresource, rootName string,
 			if date, err := http.ParseTime(received.Get("Date")); err == nil {
 				now = date
 			}
+			b.isVersityGateway = received.Get("Server") == "VERSITYGW"
 			return decodeDocument(body, rootName, document)
 		})
 		// A store without the setting may ignore the parameter, and list the bucket.

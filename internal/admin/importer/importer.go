@@ -228,7 +228,7 @@ func (run *importer) importKey(ctx context.Context, pair keyPair) error {
 		return errDifferent.Errorf("the latest version is %s in the source, and %s in the target",
 			source.getLatest().id, target.getLatest().id)
 	}
-	return nil
+	return run.source.checkDefaultRetention(ctx, source)
 }
 
 // importVersion appends next to the versions in target.

@@ -29,21 +29,58 @@ type versionLocks struct {
 	hasLegalHold bool
 }
 
-func (b *bucket) fetchLocks(ctx context.Context, listed version) (locks versionLocks, err error) {
-	if !b.configuration.hasLock {
-		return locks, nil
-	}
-	var document struct {
-		Mode            minio.RetentionMode
-		Status          metadata.LegalHold
-		RetainUntilDate time.Time
-	}
+// lockDocument has the fields of a version's retention, which may have ended, and of its legal hold.
+type lockDocument struct {
+	Mode            minio.RetentionMode
+	Status          metadata.LegalHold
+	RetainUntilDate time.Time
+}
+
+func (b *bucket) fetchLockDocument(ctx context.Context, listed version) (document lockDocument, err error) {
 	for subresource, rootName := range map[string]string{"retention": "Retention", "legal-hold": "LegalHold"} {
 		err := b.fetchDocument(ctx, b.newSubresourceRead(listed, subresource), rootName, &document)
 		// Some stores answer 400 for a version without the lock.
 		if err != nil && !isAbsent(err) && !strings.Contains(getErrorCode(err), "ObjectLockConfiguration") {
-			return locks, fmt.Errorf("read the %s: %w", subresource, err)
+			return document, fmt.Errorf("read the %s: %w", subresource, err)
 		}
+	}
+	return document, nil
+}
+
+// checkDefaultRetention fails if the bucket's default retention may protect one of versions more than its own locks do.
+// versitygw 1.8 stores that default with no version, and applies it to each deletion until a date that it does not report,
+// unless the version's own retention has ended. No read distinguishes it from a later release. A proxy may replace Server.
+func (b *bucket) checkDefaultRetention(ctx context.Context, versions history) error {
+	retention := b.configuration.retention
+	for _, listed := range versions {
+		if retention.Mode == "" || listed.isDeleteMarker || !b.isVersityGateway && !isULID(listed.id) {
+			continue
+		}
+		var document lockDocument
+		err := retryTransientErrors(ctx, func() (err error) {
+			document, err = b.fetchLockDocument(ctx, listed)
+			return err
+		})
+		if err != nil {
+			return fmt.Errorf("version %s: %w", listed.id, err)
+		}
+		isWeaker := retention.Mode == minio.Compliance && document.Mode != minio.Compliance &&
+			time.Now().Before(document.RetainUntilDate)
+		if isWeaker || document.RetainUntilDate.IsZero() {
+			return errDifferent.Errorf("version %s lacks the default retention, %s, which the source may apply to it: "+
+				"set its retention in the source, and import again", listed.id, retention)
+		}
+	}
+	return nil
+}
+
+func (b *bucket) fetchLocks(ctx context.Context, listed version) (locks versionLocks, err error) {
+	if !b.configuration.hasLock {
+		return locks, nil
+	}
+	document, err := b.fetchLockDocument(ctx, listed)
+	if err != nil {
+		return locks, err
 	}
 	if time.Now().Before(document.RetainUntilDate) {
 		locks.mode, locks.retainUntil = document.Mode, document.RetainUntilDate.UTC().Truncate(time.Millisecond)

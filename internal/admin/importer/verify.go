@@ -60,7 +60,10 @@ func (run *importer) verifyKey(ctx context.Context, pair keyPair) error {
 		return errDifferent.Errorf("the versions are in another order: the latest is %s in the source, and %s in the target",
 			source.getLatest().id, target.getLatest().id)
 	}
-	return retryTransientErrors(ctx, func() error { return run.compareCurrentVersions(ctx, pair.key) })
+	if err := retryTransientErrors(ctx, func() error { return run.compareCurrentVersions(ctx, pair.key) }); err != nil {
+		return err
+	}
+	return run.source.checkDefaultRetention(ctx, source)
 }
 
 // compareCurrentVersions compares the responses to a HEAD without a version ID.
