@@ -753,6 +753,31 @@ func TestImportKeepsAttributes(t *testing.T) {
 			run.requireExactCopy()
 			require.Equal(t, "br", run.fetchHeader("key").Get("Content-Encoding"))
 		}},
+		// F1545.
+		{"empty last part", "", func(t *testing.T, run mockImport) {
+			const name = "X-Amz-Checksum-Sha256"
+			largePart := strings.Repeat("a", minPartSize)
+			first, last := sha256.Sum256([]byte(largePart)), sha256.Sum256(nil)
+			composite, emptyComposite := sha256.Sum256(append(first[:], last[:]...)), sha256.Sum256(last[:])
+			run.addVersion("large", largePart, "").header.Set(name, base64.StdEncoding.EncodeToString(composite[:])+"-2")
+			empty, digest := run.addVersion("empty", ""), md5.Sum(nil)
+			empty.etag = fmt.Sprintf("%x-1", md5.Sum(digest[:]))
+			empty.header.Set(name, base64.StdEncoding.EncodeToString(emptyComposite[:])+"-1")
+			run.requireExactCopy()
+			for key, history := range run.histories {
+				require.Equal(t, history[0].header.Get(name), run.fetchHeader(key).Get(name), key)
+			}
+			// A refusal is no size of 0. This store answers for part 1 with the whole object.
+			run.addVersion("joined", largePart, "last").parts = [][]byte{[]byte(largePart + "last"), nil}
+			run.addVersion("opaque", "").etag = "opaque-etag"
+			run.intercept = func(request *http.Request, response *httptest.ResponseRecorder) {
+				if request.URL.Query().Get("partNumber") == "2" {
+					replaceWithError(response, http.StatusRequestedRangeNotSatisfiable, "InvalidPartNumber")
+					response.Header().Set("Content-Length", "0")
+				}
+			}
+			run.requireExactCopy()
+		}},
 		{"additional checksums", "", func(t *testing.T, run mockImport) {
 			const name = "X-Amz-Checksum-Sha256"
 			largePart := strings.Repeat("a", minPartSize)

@@ -132,9 +132,9 @@ func (run *importer) fetchPartSizes(ctx context.Context, listed version) (partSi
 			status != http.StatusRequestedRangeNotSatisfiable {
 			return nil, fmt.Errorf("read the size of part %d: %w", number, err)
 		}
-		size, _ := strconv.ParseInt(header.Get("Content-Length"), 10, 64)
+		size, parseErr := strconv.ParseInt(header.Get("Content-Length"), 10, 64)
 		totalSize += size
-		isSizeValid := size > 0 && size <= maxPartSize && (size >= minPartSize || number == partCount)
+		isSizeValid := err == nil && parseErr == nil && size <= maxPartSize && (size >= minPartSize || number == partCount)
 		if !isSizeValid || totalSize > listed.size {
 			return nil, nil
 		}
@@ -147,6 +147,9 @@ func (run *importer) fetchPartSizes(ctx context.Context, listed version) (partSi
 }
 
 func divideSize(size int64) (partSizes []int64) {
+	if size == 0 {
+		return []int64{0}
+	}
 	for partSize := max(defaultPartSize, size/maxPartCount+1); size > 0; size -= partSize {
 		partSizes = append(partSizes, min(size, partSize))
 	}
@@ -165,7 +168,7 @@ type multipartCopy struct {
 
 // needsParts reports whether the copy of listed is a multipart upload.
 func (listed version) needsParts() bool {
-	return strings.Contains(listed.etag, "-") && listed.size > 0 || listed.size > maxPartSize
+	return strings.Contains(listed.etag, "-") || listed.size > maxPartSize
 }
 
 // canKeepChecksum reports whether the target can compute sum for a copy of listed. It combines only CRCs across parts.

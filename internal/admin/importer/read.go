@@ -82,6 +82,10 @@ type byteRange struct{ offset, size int64 }
 func (b *bucket) readBytes(ctx context.Context, listed version, selected byteRange, consume func(io.Reader) error) error {
 	read := b.newRead(http.MethodGet, listed)
 	if selected.size != listed.size {
+		// No Range selects an empty part.
+		if selected.size == 0 {
+			return consume(http.NoBody)
+		}
 		read.header.Set("Range", fmt.Sprintf("bytes=%d-%d", selected.offset, selected.offset+selected.size-1))
 	}
 	return b.streamRequest(ctx, read, func(received http.Header, body io.Reader) error {
