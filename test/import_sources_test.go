@@ -651,6 +651,36 @@ func TestImportKeepsProtection(t *testing.T) {
 			setRetention(minio.Compliance, time.Hour)
 			run.requireExactCopy()
 		}},
+		// F1600.
+		{"Object Lock without versioning", "", func(t *testing.T, run mockImport) {
+			run.addVersion("key", "first")
+			serverName := "AmazonS3"
+			run.intercept = func(request *http.Request, response *httptest.ResponseRecorder) {
+				if request.URL.Query().Has("object-lock") && run.documents["object-lock"] == "" {
+					replaceWithError(response, http.StatusForbidden, "AccessDenied")
+				}
+				response.Header().Set("Server", serverName)
+			}
+			run.requireExactCopy()
+			serverName = "VERSITYGW"
+			run.requireFailure("read the object-lock configuration")
+			run.documents["object-lock"] = "<ObjectLockConfiguration><ObjectLockEnabled>Enabled</ObjectLockEnabled>" +
+				"</ObjectLockConfiguration>"
+			run.requireFailure("Object Lock is", "--verify")
+			run.requireExactCopy()
+			run.addVersion("key", "overwritten")
+			run.requireExactCopy()
+			run.documents["legal-hold"] = "<LegalHold><Status>ON</Status></LegalHold>"
+			run.addVersion("later", "content")
+			run.requireExactCopy()
+			for key := range run.histories {
+				require.Equal(t, "ON", run.fetchHeader(key).Get("X-Amz-Object-Lock-Legal-Hold"), key)
+			}
+			expected := run.fetchTarget()
+			run.addVersion("key", "replacement of a locked copy")
+			run.requireFailure(`"key"`)
+			require.Equal(t, expected, run.fetchTarget())
+		}},
 		{"ACLs", "", func(t *testing.T, run mockImport) {
 			run.addVersion("private", "content")
 			run.addVersion("shared", "content")

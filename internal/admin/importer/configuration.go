@@ -99,10 +99,10 @@ func (b *bucket) loadConfiguration(ctx context.Context) (time.Time, error) {
 	if err != nil {
 		return now, err
 	}
-	if settings.Status != "" {
-		if _, err := b.fetchSetting(ctx, "object-lock", "ObjectLockConfiguration", &settings); err != nil {
-			return now, err
-		}
+	// S3 has no Object Lock without versioning, so a refusal hides none there. versitygw has.
+	_, err = b.fetchSetting(ctx, "object-lock", "ObjectLockConfiguration", &settings)
+	if err != nil && (settings.Status != "" || b.isVersityGateway || isTransient(err)) {
+		return now, err
 	}
 	b.configuration = bucketConfiguration{versioning: settings.Status, hasLock: settings.ObjectLockEnabled == "Enabled"}
 	for _, rule := range settings.Rules {
@@ -156,7 +156,7 @@ func (b *bucket) raiseProtection(ctx context.Context, source bucketConfiguration
 		}
 	}
 	if !current.coversVersioning(source) {
-		err := b.core.SetBucketVersioning(ctx, b.name, minio.BucketVersioningConfiguration{Status: source.versioning})
+		err := b.core.SetBucketVersioning(ctx, b.name, minio.BucketVersioningConfiguration{Status: source.getCopiedVersioning()})
 		if err != nil {
 			return fmt.Errorf("set the versioning: %w", err)
 		}
@@ -175,10 +175,18 @@ func (b *bucket) raiseProtection(ctx context.Context, source bucketConfiguration
 	return nil
 }
 
+// getCopiedVersioning returns the versioning of a copy of the bucket. The cluster's Object Lock requires it.
+func (configuration bucketConfiguration) getCopiedVersioning() string {
+	if configuration.hasLock {
+		return minio.Enabled
+	}
+	return configuration.versioning
+}
+
 // coversVersioning reports whether configuration keeps every version that other does.
 func (configuration bucketConfiguration) coversVersioning(other bucketConfiguration) bool {
-	return configuration.versioning == other.versioning || configuration.versioning == minio.Enabled ||
-		other.versioning == ""
+	required := other.getCopiedVersioning()
+	return configuration.versioning == required || configuration.versioning == minio.Enabled || required == ""
 }
 
 // listSettingDifferences omits the settings in which target protects more, unless isExact is true. Any default
@@ -190,7 +198,7 @@ func listSettingDifferences(source, target bucketConfiguration, isExact bool) []
 		source, target any
 		isCovered      bool
 	}{
-		{"versioning", source.versioning, target.versioning, !isExact && target.coversVersioning(source)},
+		{"versioning", source.getCopiedVersioning(), target.versioning, !isExact && target.coversVersioning(source)},
 		{"Object Lock", source.hasLock, target.hasLock, !isExact && target.hasLock},
 		{"default retention", source.retention, target.retention, !isExact && target.retention.covers(source.retention)},
 		{"default encryption", source.encryption, target.encryption, target.encryption != ""},
