@@ -100,6 +100,21 @@ func TestImportFindsKeysThatRecursiveListingsHide(t *testing.T) {
 			}
 			run.requireSuccess("--prefix", "x.versions/")
 		}},
+		// F1601.
+		{"directory named .uploads that has only another", "", func(_ *testing.T, run mockImport) {
+			run.emulateDirectories()
+			run.addVersion("d/.uploads/.uploads/key", "content")
+			run.requireExactCopy()
+		}},
+		{"store that answers a HEAD of any directory", "", func(_ *testing.T, run mockImport) {
+			run.intercept = func(request *http.Request, response *httptest.ResponseRecorder) {
+				if request.Method == http.MethodHead && strings.HasSuffix(request.URL.Path, "/") {
+					*response = *httptest.NewRecorder()
+				}
+			}
+			run.addVersion("key", "content")
+			run.requireExactCopy()
+		}},
 		{"parts of a multipart upload", "", func(t *testing.T, run mockImport) {
 			run.emulateDirectories()
 			run.addVersion(".uploads/"+strings.Repeat("a", 40)+"_"+strings.Repeat("0", 32)+"/0001.part", "part")

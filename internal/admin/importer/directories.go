@@ -70,12 +70,17 @@ func (walk *directoryWalk) visitPrefix(ctx context.Context, prefix string) error
 		startAfter = lastName
 	}
 	hidden := prefix[:strings.LastIndexByte(prefix, '/')+1] + uploadsDirectory
-	// entryCount bounds the recursion in a store that answers a HEAD of any directory.
-	if !strings.HasPrefix(hidden, prefix) || isHidden && entryCount == 0 || walk.isFlatNamespace.Load() {
+	if !strings.HasPrefix(hidden, prefix) || walk.isFlatNamespace.Load() {
 		return nil
 	}
 	if isStored, err := walk.source.hasDirectory(ctx, hidden); err != nil || !isStored {
 		return err
+	}
+	if isHidden && entryCount == 0 {
+		// prefix has no other subdirectory. This ends the recursion in a store that answers a HEAD of any directory.
+		if isStored, err := walk.source.hasDirectory(ctx, prefix+"absent/"); err != nil || isStored {
+			return err
+		}
 	}
 	return walk.visitPrefix(ctx, hidden)
 }
