@@ -804,9 +804,14 @@ func TestImportKeepsAttributes(t *testing.T) {
 				if request.URL.Query().Get("partNumber") == "2" {
 					replaceWithError(response, http.StatusRequestedRangeNotSatisfiable, "InvalidPartNumber")
 					response.Header().Set("Content-Length", "0")
+				} else if strings.HasSuffix(request.URL.Path, "/counted") {
+					response.Header().Set("X-Amz-Mp-Parts-Count", "2")
 				}
 			}
+			// MinIO refuses an empty part, but counts it.
+			run.addVersion("counted", largePart, "").header = run.histories["large"][0].header
 			run.requireExactCopy()
+			require.Equal(t, run.histories["large"][0].header.Get(name), run.fetchHeader("counted").Get(name))
 		}},
 		{"additional checksums", "", func(t *testing.T, run mockImport) {
 			const name = "X-Amz-Checksum-Sha256"

@@ -119,6 +119,7 @@ func (run *importer) fetchPartSizes(ctx context.Context, listed version) (partSi
 	_, partCountText, _ := strings.Cut(listed.etag, "-")
 	partCount, _ := strconv.Atoi(partCountText)
 	var totalSize int64
+	isCountConfirmed := false
 	for number := 1; number <= min(partCount, maxPartCount); number++ {
 		head := run.source.newRead(http.MethodHead, listed)
 		head.query.Set("partNumber", strconv.Itoa(number))
@@ -132,6 +133,12 @@ func (run *importer) fetchPartSizes(ctx context.Context, listed version) (partSi
 			status != http.StatusRequestedRangeNotSatisfiable {
 			return nil, fmt.Errorf("read the size of part %d: %w", number, err)
 		}
+		// MinIO answers 416 for an empty last part.
+		if isCountConfirmed && number == partCount && totalSize == listed.size &&
+			getStatus(err) == http.StatusRequestedRangeNotSatisfiable {
+			return append(partSizes, 0), nil
+		}
+		isCountConfirmed = header.Get("X-Amz-Mp-Parts-Count") == partCountText
 		size, parseErr := strconv.ParseInt(header.Get("Content-Length"), 10, 64)
 		totalSize += size
 		isSizeValid := err == nil && parseErr == nil && size <= maxPartSize && (size >= minPartSize || number == partCount)
