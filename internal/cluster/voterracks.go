@@ -43,35 +43,21 @@ func (current *Map) GetVoterRacks() VoterRacks {
 }
 
 // joinServerRacks joins the racks of Node.GetRack, and those of the metadata servers whose files name the same rack.
-// A join that leaves fewer voters within GetVoterRackLimit costs a cold start without a recorded rack. It is then
-// returned only if a tablet could otherwise lose its quorum with one configured rack.
 func (current *Map) joinServerRacks() map[string]string {
 	if current.FormatVersion < release.Level5 {
 		return nil
 	}
-	joined, rackMembers := hostUnion{}, map[string][]string{}
+	joined, firstRacks := hostUnion{}, map[string]string{}
 	for _, node := range current.Nodes {
 		joined.joinNames(node.Rack, node.GetRack())
 	}
-	serverCount := 0
 	for _, node := range current.ListMetadataNodes() {
 		if pair := node.getRackPair(); pair != (rackPair{}) {
-			rackMembers[pair.configured] = append(rackMembers[pair.configured], node.Rack)
-			joined.joinNames(rackMembers[pair.configured][0], node.Rack)
-			serverCount++
+			firstRacks[pair.configured] = cmp.Or(firstRacks[pair.configured], node.Rack)
+			joined.joinNames(firstRacks[pair.configured], node.Rack)
 		}
 	}
-	joined.resolveNames()
-	fullCount, rackLimit, rackSizes := current.GetFullVoterCount(), current.GetVoterRackLimit(), current.countServersByRack()
-	if countPlaceableNodes(rackSizes, joined, rackLimit) >= min(fullCount, countPlaceableNodes(rackSizes, nil, rackLimit)) {
-		return joined
-	}
-	for _, racks := range rackMembers {
-		if 2*len(racks) >= min(fullCount, serverCount) && slices.Min(racks) != slices.Max(racks) {
-			return joined
-		}
-	}
-	return nil
+	return joined.resolveNames()
 }
 
 // countServersByRack returns the number of permanent metadata servers in each recorded rack.

@@ -7,5 +7,5 @@
   A join that leaves no rack-tolerant tablet is ignored and makes `status` degraded, as in [F1220](f1220-one-name-for-all-racks.md).
   The script still failed with that alone, because `wait healthy` returned before the change of voters. A tablet that would not survive a rack, and whose planned voters would, is now a problem in `status`. That also covers a confirmed move.
 - **Rejected.** Marking the servers down can take the root that must confirm. Joining both racks for shards too relocates data for one wrong file of a server.
-- **Cost.** One wrong file among 12 servers in 4 racks took a voter from each tablet, until the fix of [F1431](f1430-f1431-mistyped-racks.md).
+- **Cost.** One wrong file among 12 servers in 4 racks takes a voter from each tablet until its correction or confirmation ([F1431](f1430-f1431-mistyped-racks.md)).
 - **Tests.** `TestVotersSurviveARackUnderBothNames` and `TestTabletIsDegradedUntilItsVotersSurviveARack`. The script passes.

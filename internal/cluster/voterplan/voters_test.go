@@ -332,11 +332,11 @@ func TestNodesThatAreLostForARackConflictStayRootWitnesses(t *testing.T) {
 	}
 }
 
-// F1290, F1431. configured has the rack in each server's file.
+// F1290. configured has the rack in each server's file.
 func TestVotersSurviveARackUnderBothNames(t *testing.T) {
 	const recorded = "aaabbbcccddd"
 	for configured, expectedCount := range map[string]int{
-		recorded: 12, "bbbbbbcccddd": 11, "aabbbbcccddd": 12, "aazbbbcccddd": 12, "zzzzzzzzzzzz": 12,
+		recorded: 12, "bbbbbbcccddd": 11, "aabbbbcccddd": 11, "aazbbbcccddd": 12, "zzzzzzzzzzzz": 12,
 	} {
 		recordedMap, peers := newRackMap(recorded)
 		configuredMap, _ := newRackMap(configured)
@@ -358,4 +358,25 @@ func TestVotersSurviveARackUnderBothNames(t *testing.T) {
 		require.Equal(t, configured[0] != 'z', configuredMap.SurvivesRackLoss(placed), configured)
 		require.ElementsMatch(t, placed, PlaceMembers(current, placed), configured)
 	}
+}
+
+// F1590. Two servers have moved from rack a to rack b, and two of rack d drain.
+func TestVotersSurviveAConfiguredRackAfterADrain(t *testing.T) {
+	const recorded, configured = "aaabbbcccddd", "abbbbbcccddd"
+	recordedMap, peers := newRackMap(recorded)
+	configuredMap, _ := newRackMap(configured)
+	delta := cluster.Delta{Config: new(recordedMap.Config)}
+	delta.Config.FormatVersion = release.Level5
+	for index, peer := range peers {
+		node := recordedMap.Nodes[peer.ID]
+		node.SetInfo(configuredMap.Nodes[peer.ID].NodeInfo)
+		node.Intent.IsDraining = index >= 10
+		delta.Nodes = append(delta.Nodes, node, cluster.Node{State: cluster.NodeUp, NodeInfo: cluster.NodeInfo{
+			ID: peer.ID + 100, Rack: recorded[index : index+1], Roles: []config.Role{config.RoleStorage},
+		}})
+	}
+	placed := PlaceMembers(recordedMap.ApplyDelta(delta), peers)
+	require.Subset(t, peers[:10], placed)
+	require.True(t, recordedMap.SurvivesRackLoss(placed))
+	require.True(t, configuredMap.SurvivesRackLoss(placed))
 }
