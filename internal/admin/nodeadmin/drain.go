@@ -300,9 +300,8 @@ func newDrainPlan(
 		plan.StoredBytes += node.StoredBytes
 		plan.ReplicaCount += node.ReplicaCount
 	}
-	selectedIDs := selected.listIDs()
 	for id, byteCount := range copied {
-		if byteCount > 0 && !slices.Contains(selectedIDs, id) {
+		if byteCount > 0 {
 			plan.CopiedBytesByCohort[selected.Nodes[id].Cohort] += byteCount
 			plan.DestinationCount++
 		}

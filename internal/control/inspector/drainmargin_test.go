@@ -164,3 +164,22 @@ func TestDrainCheckSumsTheGrowthOfItsSplits(t *testing.T) {
 		}
 	}
 }
+
+// F1592: the draining nodes hold all parity, and have room for the split of only a few volumes at a time.
+func TestDrainCheckOmitsTheGrowthOnDrainingNodes(t *testing.T) {
+	const volumeCount = 20
+	drainingIDs := []topology.NodeID{13, 14, 15}
+	f := newDrainFixture(t, controltest.NewRackMap(12, 3, 3, 3, 3, 3), volumeCount, rand.New(rand.NewPCG(1, 1)),
+		func(id topology.NodeID) int64 {
+			if slices.Contains(drainingIDs, id) {
+				return volumeCount + volumeCount/2
+			}
+			return 10 * volumeCount
+		})
+	for index := range f.states {
+		for slot := range f.states[index].Shards {
+			f.states[index].Shards[slot].Node = topology.NodeID(1 + slot)
+		}
+	}
+	require.True(t, f.isDrainAccepted(drainingIDs...))
+}

@@ -42,7 +42,9 @@ func planDrain(preview *reporting.Preview, state volumemeta.VolumeState, drainin
 	// The same holds for a conversion in progress.
 	if step.Err == nil && !draining.Map.CanPlaceProfile(state.Profile) && state.GetConversion() == nil {
 		for id, change := range planner.ListSpaceChanges(&state, draining.Map.GetTargetProfile(&state.Volume), false) {
-			if _, exists := draining.Map.Nodes[id]; exists && change.WrittenBytes > change.FreedBytes {
+			// The move frees the growth on a draining node again.
+			if node, exists := draining.Map.Nodes[id]; exists && node.IsPermanent() &&
+				change.WrittenBytes > change.FreedBytes {
 				takeFreeBytes(id, change.WrittenBytes-change.FreedBytes)
 			}
 		}
