@@ -22,7 +22,12 @@ func decideRelocation(view *volumeView) Step {
 			return step
 		}
 	}
-	if step := newPlacer(view).retryForDataSlots(view.Profile, beginBetterPlacement); !step.IsIdle() {
+	nodes := newPlacer(view)
+	// A slot in another cohort can convert the volume, which an unconfirmed rack must not cause.
+	if quality.HasDistinctNodes && view.Map.SurvivesFailureDomain(&view.Volume) {
+		nodes.requiredCohort, _ = GetPrimaryCohort(view.Map, &view.Volume)
+	}
+	if step := nodes.retryForDataSlots(view.Profile, beginBetterPlacement); !step.IsIdle() {
 		return step
 	}
 	return decideMoveToOriginalDomains(view)
