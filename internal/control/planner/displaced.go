@@ -55,6 +55,12 @@ func awaitRelocation(view *volumeView) Step {
 		return newWait(fmt.Errorf("the replaced shards stay until the volume has been relocated: node %s is down",
 			view.getNodeName(displaced[index].Node)))
 	}
+	// No conversion fits a profile to the joined racks, so this wait would not end.
+	if slices.ContainsFunc(displaced, view.isDraining) && view.Map.SurvivesFailureDomain(&view.Volume) &&
+		!slices.ContainsFunc(view.Shards, view.isUnhealthy) {
+		return newWait(view.newPlacementError("it needs a draining node to survive the loss of an unconfirmed rack: " +
+			"correct the nodes' files, or run `restripe node confirm`"))
+	}
 	return newWait(errors.New("the replaced shards stay until the volume has been relocated"))
 }
 

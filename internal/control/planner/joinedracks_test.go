@@ -35,3 +35,27 @@ func TestJoinedRackRelocatesNoSlotToAnotherCohort(t *testing.T) {
 	require.False(t, m.cachedMap.HasTargetRank(&m.record.Volume))
 	require.Equal(t, map[string]int{cohortName: 15}, m.countCohortSlots())
 }
+
+// F1596. The joined racks hold 12+3 only with all nodes of the other four.
+func TestDrainOfANodeThatAJoinedRackNeedsIsBlocked(t *testing.T) {
+	m := newMoveModel(t, wideProfile, 18, 6)
+	m.record.IsSealed = true
+	m.setConfiguredRack("rack0", "rack1")
+	m.runUntil(planner.Wait)
+	require.True(t, m.cachedMap.HasTargetRank(&m.record.Volume))
+
+	lostNode, drainingNode := m.nodes[2], m.nodes[3]
+	m.crashNode(lostNode)
+	m.syncMaps(cluster.NodeLost)
+	m.runUntil(planner.Wait)
+	drainingNode.intent = drainIntent
+	m.syncMaps(cluster.NodeLost)
+	m.runUntil(planner.Wait)
+	m.restartNode(lostNode)
+	m.syncMaps(cluster.NodeDown)
+	m.requireWait("needs a draining node", true)
+
+	m.setConfiguredRack("rack0", "rack0")
+	m.runUntil(planner.Wait)
+	m.requireNoShardOn(drainingNode)
+}
