@@ -20,7 +20,6 @@ import (
 
 	"restripe/internal/admin/nodeadmin"
 	"restripe/internal/admin/statusadmin"
-	"restripe/internal/config"
 )
 
 // TestDeployment follows "Deploy on separate hosts" in docs/guide/install.md, with loopback addresses as the hosts.
@@ -278,46 +277,4 @@ func TestNewDiskJoinsUnderTheNameOfARemovedNode(t *testing.T) {
 	require.NotContains(t, deployDisk("second"), "No seed has answered")
 	startServer(t, configPath)
 	waitForState("up")
-}
-
-// F1564.
-func TestRolesReturnToAnOmittedDiskUnlessTheyRunOnAnother(t *testing.T) {
-	reservation := newCluster(t)
-	hostsPath := filepath.Join(reservation.directory, "hosts.txt")
-	outputDirectory := filepath.Join(reservation.directory, "deployment")
-	newAdminCommand := func(arguments ...string) *exec.Cmd {
-		environment := []string{"RESTRIPE_CONFIG=" + filepath.Join(outputDirectory, "admin.yaml")}
-		return newCommand(t, environment, executable, arguments...)
-	}
-	getConfigPath := func(host, index int) string {
-		hostName := fmt.Sprintf("127.0.0.%d", host)
-		return filepath.Join(outputDirectory, "hosts", hostName, fmt.Sprintf("%s-%d.yaml", hostName, index))
-	}
-	deployDisks := func(firstDisks, secondDisks string) {
-		require.NoError(t, os.WriteFile(hostsPath, []byte("127.0.0.1 roles=storage,metadata disks="+firstDisks+
-			"\n127.0.0.2 roles=storage,gateway disks="+secondDisks+"\n"), 0o600))
-		requireSuccess(t, newAdminCommand("deploy", "--dir", outputDirectory, hostsPath,
-			"--port", strconv.Itoa(reservation.basePort+1), "--s3-port", strconv.Itoa(reservation.basePort)))
-	}
-	loadRoles := func(host, index int) []config.Role {
-		node, err := config.LoadServer(getConfigPath(host, index))
-		require.NoError(t, err)
-		return node.Roles
-	}
-
-	deployDisks("a,b", "a,b")
-	deployDisks("a,b", "b")
-	for _, path := range []string{getConfigPath(1, 0), getConfigPath(1, 1), getConfigPath(2, 1)} {
-		startServer(t, path)
-	}
-	requireSuccess(t, newAdminCommand("init", "--tablets", "1"))
-	waitUntil(t, "all nodes are registered", func() bool {
-		stdout, _, err := captureOutput(newAdminCommand("status", "--json"))
-		return err == nil && len(decodeJSON[statusadmin.Status](t, stdout).Nodes) == 3
-	})
-
-	deployDisks("b", "b")
-	deployDisks("a,b", "a,b")
-	require.Contains(t, loadRoles(1, 0), config.RoleMetadata)
-	require.Contains(t, loadRoles(2, 1), config.RoleGateway)
 }

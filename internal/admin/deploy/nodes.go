@@ -18,29 +18,16 @@ func (host Host) planNodes(
 	previous previousNodes, options Options, merger *overrideMerger,
 ) (nodes []config.Server, err error) {
 	hostDirectory := filepath.Join(merger.directory, hostsSubdirectory, host.Name)
-	if cmp.Or(host.MetadataDisk, options.MetadataDisk) == "" && previous.hasMetadataDisk() {
-		if running := host.findRunningNodes(previous, options, merger); running != nil && !running.hasMetadataDisk() {
-			options.DropsMetadataDisks = true
-		}
-	}
 	if err := host.resolveDisks(previous, options, hostDirectory); err != nil {
 		return nil, err
 	}
-	// The names, ports and the disk of the host's roles follow from baseline. The notices compare with previous.
-	baseline, baselinePort := previous, merger.hostRecords[host.Name].FirstPort
-	layout, isRestored := host.selectLayoutToRestore(previous, options, merger, hostDirectory)
-	if isRestored {
-		baseline, baselinePort = layout.convertToNodes(hostDirectory), layout.FirstPort
-	}
-	diskByIndex := baseline.assignIndexes(host.listDirectories(), hostDirectory)
+	diskByIndex := previous.assignIndexes(host.listDirectories(), hostDirectory)
 	indexes := slices.Sorted(maps.Keys(diskByIndex))
 	for index := range previous {
 		merger.formerNames[host.getNodeName(index)] = true
 	}
-	portOffsets := baseline.assignPortOffsets(indexes, host.findMetadataIndex(baseline, diskByIndex),
-		baseline.getPortOffsets(baselinePort, options.Port,
-			func(index int) bool { return merger.formerNames[host.getNodeName(index)] }))
-	planned := previousNodes{}
+	portOffsets := previous.assignPortOffsets(indexes, host.findMetadataIndex(previous, diskByIndex), options.Port,
+		func(index int) bool { return merger.formerNames[host.getNodeName(index)] })
 	for _, index := range indexes {
 		disk, roles := diskByIndex[index], []config.Role{config.RoleStorage}
 		switch {
@@ -48,22 +35,17 @@ func (host Host) planNodes(
 			roles = slices.DeleteFunc(slices.Clone(host.Roles), func(role config.Role) bool {
 				return role == config.RoleStorage
 			})
-		case host.MetadataDisk == "" && index == baseline.selectPrimaryIndex(indexes):
+		case host.MetadataDisk == "" && index == previous.selectPrimaryIndex(indexes):
 			roles = host.Roles
 		case !slices.Contains(host.Roles, config.RoleStorage):
 			continue
 		}
 		isNewDisk := !isSameDisk(disk, previous[index].Directory, hostDirectory)
-		predecessor, record := previous[index], (*nodeRecord)(nil)
-		if isNewDisk && isSameDisk(disk, baseline[index].Directory, hostDirectory) {
-			restored := layout.Nodes[index]
-			predecessor, record = baseline[index], &restored
-		}
 		node := host.newNode(index, portOffsets[index], disk, roles, options)
 		if disk != host.MetadataDisk {
-			node.JournalDirectory = host.selectJournalDirectory(node, predecessor, options)
+			node.JournalDirectory = host.selectJournalDirectory(node, previous[index], options)
 		}
-		node, err := merger.mergeNode(node, isNewDisk, record)
+		node, err := merger.mergeNode(node, isNewDisk)
 		if err != nil {
 			return nil, err
 		}
@@ -73,17 +55,13 @@ func (host Host) planNodes(
 		if !isNewDisk && (node.LinkBandwidth != previous[index].LinkBandwidth || node.SharesLink != previous[index].SharesLink) {
 			merger.notices.addNode(changedLinkNotice, node.Name)
 		}
-		if slices.Contains(roles, config.RoleMetadata) && previous.hasMetadataElsewhere(disk, hostDirectory) {
-			notice := movedRoleNotice
-			if isRestored && !baseline.hasMetadataElsewhere(disk, hostDirectory) {
-				notice = returnedRoleNotice
-			}
-			merger.notices.addNode(notice, node.Name)
+		if isNewDisk && slices.Contains(roles, config.RoleMetadata) &&
+			slices.Contains(previous.listRoles(), config.RoleMetadata) {
+			merger.notices.addNode(movedRoleNotice, node.Name)
 		}
 		nodes = append(nodes, node)
-		planned[index] = config.Server{Roles: roles, Directory: config.ResolvePath(hostDirectory, disk)}
 	}
-	return nodes, merger.recordLayout(host, previous, planned, options.Port)
+	return nodes, nil
 }
 
 // findMetadataIndex returns the index of the node that has the metadata role, or -1.
@@ -101,9 +79,6 @@ func (host Host) findMetadataIndex(previous previousNodes, diskByIndex map[int]s
 
 const movedRoleNotice = "Restart one host at a time, with `restripe wait healthy` after each: " +
 	"the metadata role has moved to an empty disk"
-
-const returnedRoleNotice = "If hosts run with the last run's files, restart one at a time, with `restripe wait healthy` " +
-	"after each: the metadata server has returned to its earlier disk"
 
 const changedLinkNotice = "Restart each node before you start a new one on its host: its part of the link has changed"
 

@@ -289,7 +289,7 @@ func TestSeedsOutlastTheIndexThatTheirPortCameFrom(t *testing.T) {
 			require.Equal(t, []string{"a:7102"}, deployment.loadNodes("a disks=/a metadata_disk=/nvme")[0].Seeds)
 		}
 		deployment.options.Port = 7000
-		require.Equal(t, []string{"a:7002"}, deployment.loadNodes("a disks=/a metadata_disk=/nvme")[0].Seeds)
+		require.Equal(t, []string{"a:7001"}, deployment.loadNodes("a disks=/a metadata_disk=/nvme")[0].Seeds)
 	}
 }
 

@@ -42,8 +42,6 @@ type overrideMerger struct {
 	formerNames map[string]bool
 	// reusedNames are those of formerNames that this run gives to another disk.
 	reusedNames []string
-	// hostRecords is the content of layoutsFile.
-	hostRecords map[string]hostRecord
 }
 
 func newOverrideMerger(directory string, notices noticeList) (*overrideMerger, error) {
@@ -52,11 +50,7 @@ func newOverrideMerger(directory string, notices noticeList) (*overrideMerger, e
 		return nil, fmt.Errorf("%w; without that file, only edits of keys that the host list does not set are kept",
 			err)
 	}
-	hostRecords, err := loadHostRecords(directory)
-	if err != nil {
-		return nil, err
-	}
-	merger := &overrideMerger{directory, previous, map[string]keyValues{}, notices, map[string]bool{}, nil, hostRecords}
+	merger := &overrideMerger{directory, previous, map[string]keyValues{}, notices, map[string]bool{}, nil}
 	for name := range previous {
 		merger.formerNames[name] = true
 	}
@@ -84,14 +78,6 @@ func decodeKeyValues(encoded []byte) (keyValues, error) {
 	return values, nil
 }
 
-func loadKeyValues(path string) (keyValues, error) {
-	encoded, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	return decodeKeyValues(encoded)
-}
-
 func convertToKeyValues(node config.Server) (keyValues, error) {
 	encoded, err := yaml.Marshal(node)
 	if err != nil {
@@ -101,23 +87,25 @@ func convertToKeyValues(node config.Server) (keyValues, error) {
 }
 
 // mergeNode returns the generated node with the edits of its file. isNewDisk means that the file, if any, is another
-// disk's. record, unless nil, then stands for the file that the disk had before.
-func (merger *overrideMerger) mergeNode(node config.Server, isNewDisk bool, record *nodeRecord) (config.Server, error) {
+// disk's.
+func (merger *overrideMerger) mergeNode(node config.Server, isNewDisk bool) (config.Server, error) {
 	generated, err := convertToKeyValues(node)
 	merger.generated[node.Name] = generated
 	if isNewDisk && merger.formerNames[node.Name] {
 		merger.reusedNames = append(merger.reusedNames, node.Name)
 	}
-	if err != nil || isNewDisk && record == nil {
+	if err != nil || isNewDisk {
 		return node, err
 	}
-	if record == nil {
-		record = &nodeRecord{Generated: merger.previous[node.Name]}
-		if record.Stored, err = loadKeyValues(getConfigPath(merger.directory, node)); err != nil {
-			return node, err
-		}
+	encoded, err := os.ReadFile(getConfigPath(merger.directory, node))
+	if err != nil {
+		return node, err
 	}
-	edits := merger.selectEdits(node, record.Stored, record.Generated)
+	stored, err := decodeKeyValues(encoded)
+	if err != nil {
+		return node, err
+	}
+	edits := merger.selectEdits(node, stored)
 	if len(edits) == 0 {
 		return node, nil
 	}
@@ -125,9 +113,9 @@ func (merger *overrideMerger) mergeNode(node config.Server, isNewDisk bool, reco
 }
 
 // selectEdits returns the keys of stored that outlast this run. A deleted key has an empty value.
-func (merger *overrideMerger) selectEdits(node config.Server, stored, previous keyValues) keyValues {
+func (merger *overrideMerger) selectEdits(node config.Server, stored keyValues) keyValues {
 	generated, edits := merger.generated[node.Name], keyValues{}
-	isKnown := previous != nil
+	previous, isKnown := merger.previous[node.Name]
 	keys := maps.Clone(stored)
 	maps.Copy(keys, previous)
 	for key := range keys {
@@ -188,9 +176,6 @@ func (merger *overrideMerger) saveGenerated() error {
 	}
 	maps.Copy(records, merger.previous)
 	maps.Copy(records, merger.generated)
-	if err := layoutsFile.Save(vfs.Default, merger.directory, merger.hostRecords); err != nil {
-		return err
-	}
 	return generatedFile.Save(vfs.Default, merger.directory, records)
 }
 

@@ -1,7 +1,6 @@
 package deploy
 
 import (
-	"cmp"
 	"errors"
 	"io/fs"
 	"maps"
@@ -58,54 +57,27 @@ func (previous previousNodes) assignIndexes(disks []string, hostDirectory string
 	return assigned
 }
 
-// getPortOffsets returns the distance of each node's port from recordedPort, the Options.Port of its file. Every offset
-// is an index that the host has had, so any other port has been edited, and is omitted. If recordedPort is 0, firstPort
-// stands in, unless a port contradicts that: an earlier release has given each node the offset of its index.
-func (previous previousNodes) getPortOffsets(recordedPort, firstPort int, wasIndexUsed func(int) bool) map[int]int {
+// assignPortOffsets returns the distance of each node's port from firstPort. That is the node's index, except that the
+// metadata role keeps its port when it moves to another disk, and the two nodes exchange theirs. The seeds of all
+// files then stay valid, whichever hosts have been restarted. metadataIndex is -1 without that role.
+//
+// The role's offset is the index of its first node, which may have left long ago. An offset for which wasIndexUsed is
+// false, and which exceeds indexes, results from a new firstPort, which moves the role too.
+func (previous previousNodes) assignPortOffsets(
+	indexes []int, metadataIndex, firstPort int, wasIndexUsed func(int) bool,
+) map[int]int {
 	offsets := map[int]int{}
-	for index, node := range previous {
-		port, err := strconv.Atoi(node.Address[strings.LastIndex(node.Address, ":")+1:])
-		offset := port - cmp.Or(recordedPort, firstPort)
-		if err == nil && offset >= 0 && (offset <= slices.Max(slices.Collect(maps.Keys(previous))) || wasIndexUsed(offset)) {
-			offsets[index] = offset
-		}
-	}
-	if recordedPort == 0 && len(offsets) < len(previous) {
-		return nil
-	}
-	return offsets
-}
-
-// assignPortOffsets returns the distance of each node's port from Options.Port. The metadata role keeps its offset when
-// it moves to another disk, so the seeds of all files stay valid, whichever hosts have been restarted. Any other node
-// takes the first that is free of its previous offset, its index and the lowest. metadataIndex is -1 without that role.
-func (previous previousNodes) assignPortOffsets(indexes []int, metadataIndex int, previousOffsets map[int]int) map[int]int {
-	offsets, isTaken := map[int]int{}, map[int]bool{}
-	assignIfFree := func(index, offset int) {
-		if _, isAssigned := offsets[index]; !isAssigned && !isTaken[offset] {
-			offsets[index], isTaken[offset] = offset, true
-		}
-	}
-	if metadataIndex >= 0 && slices.Contains(previous.listRoles(), config.RoleMetadata) {
-		formerIndex := previous.selectPrimaryIndex(slices.Sorted(maps.Keys(previous)))
-		offset, isKnown := previousOffsets[formerIndex]
-		if !isKnown {
-			offset = formerIndex
-		}
-		assignIfFree(metadataIndex, offset)
-	}
 	for _, index := range indexes {
-		if offset, isKnown := previousOffsets[index]; isKnown {
-			assignIfFree(index, offset)
-		}
+		offsets[index] = index
 	}
-	for _, index := range indexes {
-		assignIfFree(index, index)
+	if metadataIndex < 0 || !slices.Contains(previous.listRoles(), config.RoleMetadata) {
+		return offsets
 	}
-	for _, index := range indexes {
-		for offset := range indexes {
-			assignIfFree(index, offset)
-		}
+	formerAddress := previous.getPrimaryNode().Address
+	formerPort, err := strconv.Atoi(formerAddress[strings.LastIndex(formerAddress, ":")+1:])
+	if offset := formerPort - firstPort; err == nil && offset >= 0 &&
+		(offset <= slices.Max(indexes) || wasIndexUsed(offset)) {
+		offsets[offset], offsets[metadataIndex] = metadataIndex, offset
 	}
 	return offsets
 }
@@ -140,12 +112,6 @@ func (previous previousNodes) listRoles() []config.Role {
 // getPrimaryNode requires that the host is not new.
 func (previous previousNodes) getPrimaryNode() config.Server {
 	return previous[previous.selectPrimaryIndex(slices.Sorted(maps.Keys(previous)))]
-}
-
-// hasMetadataElsewhere reports whether the host has the metadata role, on another directory than disk.
-func (previous previousNodes) hasMetadataElsewhere(disk, hostDirectory string) bool {
-	return slices.Contains(previous.listRoles(), config.RoleMetadata) &&
-		!isSameDisk(disk, previous.getPrimaryNode().Directory, hostDirectory)
 }
 
 // hasMetadataDisk reports whether the host has storage nodes, and its other roles on a node without shards.
