@@ -100,6 +100,13 @@ func TestImportFindsKeysThatRecursiveListingsHide(t *testing.T) {
 			}
 			run.requireSuccess("--prefix", "x.versions/")
 		}},
+		// F1602.
+		{"hidden names that do not follow a space", "", func(_ *testing.T, run mockImport) {
+			run.emulateDirectories()
+			run.addVersion("d/.uploads/ ", "content")
+			run.addVersion("d/.uploads/\tkey", "content")
+			run.requireExactCopy()
+		}},
 		// F1601.
 		{"directory named .uploads that has only another", "", func(_ *testing.T, run mockImport) {
 			run.emulateDirectories()

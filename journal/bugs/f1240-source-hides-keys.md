@@ -19,7 +19,7 @@ An independent model-run review found that the argument holds for MinIO and for 
 | MinIO, `K/...` beside `K` alone | None without the whole key, or the whole name of a further directory | Open |
 
 - **Fix.** A last pass, `directoryWalk`, lists the source with a delimiter, and asks each directory for its `.uploads`. It omits the directories of multipart uploads. It ends at the first directory that has keys and fails a HEAD, because that store has no real directories. The `Server` header was rejected for that decision, because a proxy can replace it.
-- **What failed.** A `start-after` that equals the prefix: with a delimiter, SeaweedFS removes its final slash. The prefix and the byte 1: `rclone serve s3` repeats that byte as invalid XML, so an import with `--prefix x.versions/` failed. It is now the prefix and a space, which skips only the name of one space, and those that begin with a control character.
+- **What failed.** A `start-after` that equals the prefix: with a delimiter, SeaweedFS removes its final slash. The prefix and the byte 1: `rclone serve s3` repeats that byte as invalid XML, so an import with `--prefix x.versions/` failed. The prefix and a space skipped keys (F1602).
 - **Rejected.** Copying the keys below MinIO's `K/`. The listing stops at the file `xl.meta`, so each prefix of that name must be extended by every character, which takes about 700 requests per directory. `K/.` is refused, so names that begin with a dot would need all of Unicode. The command therefore also fails if nothing is hidden there.
 - **Why the rest is open.** MinIO's walk returns before it reads a base directory that has `xl.meta`, unless the key `K/` exists, and it never descends into an object. SeaweedFS skips `*.versions` without counting it, and its continuation token is the last entry that it counted. So no response has those names. `IsTruncated` can show a hidden entry only directly after a listed one. The expected failure `f1240_import_misses_keys_that_no_listing_names.py` compares 936 listings of MinIO before and after it writes such a key, and finds them equal.
 - **Tests.** `TestImportFindsKeysThatRecursiveListingsHide`. With SeaweedFS 4.18, the import missed 1,106 of 2,206 keys without the pass, and none with it.

@@ -46,8 +46,15 @@ func (run *importer) visitDirectories(ctx context.Context, visit keyVisitor) err
 func (walk *directoryWalk) visitPrefix(ctx context.Context, prefix string) error {
 	startAfter, entryCount, isHidden := "", 0, hiddenDirectoryPattern.MatchString(prefix)
 	if isHidden {
-		// SeaweedFS removes a final delimiter from start-after, and rclone repeats a control character as invalid XML.
-		startAfter = prefix + " "
+		isStored, err := walk.source.hasDirectory(ctx, prefix)
+		if err != nil {
+			return err
+		}
+		// SeaweedFS removes a final delimiter from start-after. rclone, whose HEAD finds no directory, would repeat the
+		// control character as invalid XML.
+		if isStored {
+			startAfter = prefix + "\x01"
+		}
 	}
 	for !walk.isFlatNamespace.Load() {
 		page, err := walk.source.fetchDirectoryPage(ctx, prefix, startAfter)
