@@ -25,6 +25,7 @@ import (
 func TestCustomers(t *testing.T) {
 	cluster := startCluster(t, "--nodes", "9", "--tablets", "2")
 	t.Run("usage", func(t *testing.T) { checkUsage(t, cluster) })
+	t.Run("usage of a running download", func(t *testing.T) { checkRunningDownloadUsage(t, cluster) })
 	t.Run("quota", func(t *testing.T) { checkQuota(t, cluster) })
 	t.Run("request rate and bandwidth", func(t *testing.T) { checkRateLimits(t, cluster) })
 	t.Run("suspension and purge", func(t *testing.T) { checkSuspensionAndPurge(t, cluster) })
@@ -98,6 +99,32 @@ func checkUsage(t *testing.T, cluster *testCluster) {
 	require.Regexp(t, `\nbucket,billed,billed-plain,\d{4}-\d\d-\d\d,\d+,`,
 		cluster.runAdminCommand(append(getUsageFlags("billed"), "--csv", "--daily")...))
 	require.Regexp(t, `\nbilled +392 KiB +3 +30.0 B +- `, cluster.runAdminCommand("usage"))
+}
+
+// F1580. The object exceeds the socket buffers, so the download runs until the client reads the rest.
+func checkRunningDownloadUsage(t *testing.T, cluster *testCluster) {
+	const bucket, objectBytes, firstBytes = "streamed", 48 << 20, 1 << 20
+	client := cluster.createKey("streamed").gateways[0]
+	require.NoError(t, client.MakeBucket(t.Context(), bucket, minio.MakeBucketOptions{}))
+	require.NoError(t, putZeros(t, client, bucket, "key", objectBytes, minio.PutObjectOptions{DisableMultipart: true}))
+	body, _, _, err := client.GetObject(t.Context(), bucket, "key", minio.GetObjectOptions{})
+	require.NoError(t, err)
+	require.NoError(t, keepError(io.CopyN(io.Discard, body, firstBytes)))
+	var report *customeradmin.UsageFigures
+	updateReport := func() { report = getCustomerUsage(t, cluster.runAdminCommand, "streamed").Buckets[0] }
+	countReads := func() int64 { return report.RequestCount - report.WriteRequestCount }
+	waitUntil(t, "the bytes of the running download are billed", func() bool {
+		updateReport()
+		return report.EgressBytes >= firstBytes
+	})
+	require.Zero(t, countReads())
+	require.NoError(t, keepError(io.Copy(io.Discard, body)))
+	require.NoError(t, body.Close())
+	waitUntil(t, "the finished download is billed", func() bool {
+		updateReport()
+		return countReads() > 0
+	})
+	require.EqualValues(t, objectBytes, report.EgressBytes)
 }
 
 func checkQuota(t *testing.T, cluster *testCluster) {

@@ -47,7 +47,7 @@ func (node *process) startGateway(ctx context.Context) error {
 	store.RegisterHandlers(node.server)
 	node.startTask(ctx, func(ctx context.Context) { store.EvictAfterOutages(ctx, node.agent.info.ID) })
 	recordMetrics := node.metrics.AddGateway(node.server)
-	recordUsage, stopMeter := node.startTrafficMeter(ctx)
+	recordUsage, recordEgress, stopMeter := node.startTrafficMeter(ctx)
 	limiter := usage.NewLimiter(node.agent.info.ID, node.cluster, keys)
 	node.startTask(ctx, limiter.RunExchanges)
 	gateway := s3.NewServer(store, s3.Options{
@@ -62,6 +62,7 @@ func (node *process) startGateway(ctx context.Context) error {
 			recordMetrics(outcome)
 			recordUsage(outcome)
 		},
+		ObserveEgress: recordEgress,
 		IsBackendSaturated: func() bool {
 			return node.cluster.RPC.CountRunningCalls(qos.ClassClient) >= saturatedCallCount
 		},

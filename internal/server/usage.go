@@ -13,8 +13,11 @@ import (
 // trafficFlushTimeout bounds the delay of a stop while the root tablet is unavailable.
 const trafficFlushTimeout = time.Second
 
-// startTrafficMeter returns the observer of a gateway's requests, and the function that sends the last report.
-func (node *process) startTrafficMeter(ctx context.Context) (observe func(s3.Outcome), stop func()) {
+// startTrafficMeter returns the observers of a gateway's finished requests and running downloads, and the function that
+// sends the last report.
+func (node *process) startTrafficMeter(ctx context.Context) (
+	observe func(s3.Outcome), observeEgress func(customer, bucket string, byteCount int64), stop func(),
+) {
 	meter := usage.NewTrafficMeter(node.agent.info.ID, node.cluster.Router)
 	reportCtx, stopReports := context.WithCancel(ctx)
 	node.startTask(reportCtx, meter.RunReports)
@@ -23,13 +26,21 @@ func (node *process) startTrafficMeter(ctx context.Context) (observe func(s3.Out
 		if outcome.Customer == "" || outcome.Status >= http.StatusInternalServerError {
 			return
 		}
-		activity := usage.Activity{RequestCount: 1, IngressBytes: outcome.ReceivedBytes, EgressBytes: outcome.SentBytes}
+		activity := usage.Activity{
+			RequestCount: 1, IngressBytes: outcome.ReceivedBytes,
+			EgressBytes: outcome.SentBytes - outcome.ObservedEgressBytes,
+		}
 		if outcome.Method != http.MethodGet && outcome.Method != http.MethodHead {
 			activity.WriteRequestCount = 1
 		}
 		meter.AddActivity(outcome.Customer, outcome.Bucket, activity)
 	}
-	return observe, func() {
+	observeEgress = func(customer, bucket string, byteCount int64) {
+		if customer != "" {
+			meter.AddActivity(customer, bucket, usage.Activity{EgressBytes: byteCount})
+		}
+	}
+	return observe, observeEgress, func() {
 		stopReports()
 		ctx, cancel := context.WithTimeout(ctx, trafficFlushTimeout)
 		defer cancel()

@@ -136,7 +136,7 @@ func NewTrafficMeter(gateway topology.NodeID, router *routing.Router) *TrafficMe
 	}
 }
 
-// AddActivity counts a finished request. bucket may be empty.
+// AddActivity counts a finished request, or bytes of a running download. bucket may be empty.
 func (meter *TrafficMeter) AddActivity(customer, bucket string, activity Activity) {
 	key := DailyKey{Day: GetDay(meter.clock.GetTime()), Customer: customer, Bucket: bucket}
 	meter.mutex.Lock()

@@ -1,7 +1,9 @@
 package s3
 
 import (
+	"bufio"
 	"context"
+	"io"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -134,6 +136,52 @@ func TestOutcomeCountsOnlyTheBodyThatIsSent(t *testing.T) {
 			response := fixture.sendRequest(rawRequest{method: method, target: target})
 			require.EqualValues(t, len(response.body), (<-outcomes).SentBytes, "%s %s", method, target)
 		}
+	}
+}
+
+// F1580.
+func TestRunningDownloadReportsEachByteOnce(t *testing.T) {
+	const stepBytes, stepCount = 1 << 20, 3
+	for _, isAborted := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			outcomes, backend := make(chan Outcome, 1), newMemoryBackend()
+			backend.buckets[testBucket] = map[string]memoryObject{
+				"key": newMemoryObject(make([]byte, (stepCount+1)*stepBytes)),
+			}
+			var egressBytes atomic.Int64
+			options := testOptions
+			options.Observe = func(outcome Outcome) { outcomes <- outcome }
+			options.ObserveEgress = func(customer, bucket string, byteCount int64) {
+				if customer == testCustomer && bucket == testBucket {
+					egressBytes.Add(byteCount)
+				}
+			}
+			connection := connectWithPipe(t, NewServer(backend, options))
+			head, _ := rawRequest{method: http.MethodGet, target: "/bucket/key"}.encodeRequest()
+			writeText(t, connection, head)
+			response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+			require.NoError(t, err)
+			for step := 1; step <= stepCount; step++ {
+				_, err := io.CopyN(io.Discard, response.Body, stepBytes)
+				require.NoError(t, err)
+				time.Sleep(2500 * time.Millisecond)
+				require.EqualValues(t, step*stepBytes, egressBytes.Load(), "while the client is stalled")
+			}
+			expectedBytes := stepCount * stepBytes
+			if isAborted {
+				require.NoError(t, connection.Close())
+			} else {
+				_, err := io.Copy(io.Discard, response.Body)
+				require.NoError(t, err)
+				expectedBytes += stepBytes
+			}
+			require.Equal(t, isAborted, response.Body.Close() != nil)
+			outcome := <-outcomes
+			time.Sleep(5 * time.Second)
+			require.EqualValues(t, expectedBytes, outcome.SentBytes)
+			require.Equal(t, egressBytes.Load(), outcome.ObservedEgressBytes)
+			require.EqualValues(t, stepCount*stepBytes, outcome.ObservedEgressBytes)
+		})
 	}
 }
 

@@ -28,7 +28,9 @@ type Outcome struct {
 	// TimeToFirstByte equals Duration if the response has no body.
 	Duration, TimeToFirstByte time.Duration
 	ReceivedBytes, SentBytes  int64
-	PhaseDurations            [timing.PhaseCount]time.Duration
+	// ObservedEgressBytes is the part of SentBytes that Options.ObserveEgress has got.
+	ObservedEgressBytes int64
+	PhaseDurations      [timing.PhaseCount]time.Duration
 }
 
 func (call *call) reportOutcome(observe func(Outcome), startedAt time.Time) {
@@ -43,12 +45,23 @@ func (call *call) reportOutcome(observe func(Outcome), startedAt time.Time) {
 		IsObjectRead: response.Summary.IsObjectRead,
 		IsAborted: response.Summary.ErrorCode == exchange.AbortedErrorCode && response.GetError() == nil &&
 			request.Context.Err() == nil,
-		Duration:        now.Sub(startedAt),
-		TimeToFirstByte: cmp.Or(response.GetFirstWriteTime(), now).Sub(startedAt),
-		ReceivedBytes:   request.Body.GetByteCount(),
-		SentBytes:       response.GetByteCount(),
-		PhaseDurations:  call.trace.GetSummary().Durations,
+		Duration:            now.Sub(startedAt),
+		TimeToFirstByte:     cmp.Or(response.GetFirstWriteTime(), now).Sub(startedAt),
+		ReceivedBytes:       request.Body.GetByteCount(),
+		SentBytes:           response.GetByteCount(),
+		ObservedEgressBytes: call.observedEgressBytes,
+		PhaseDurations:      call.trace.GetSummary().Durations,
 	})
+}
+
+// ObserveDownload implements httpconn.DownloadObserver. A download's failure only aborts the connection, so its billed
+// bucket and its recorded status no longer change.
+func (call *call) ObserveDownload(byteCount int64) {
+	if addedBytes := byteCount - call.observedEgressBytes; addedBytes > 0 {
+		customer, bucket := call.getBilledBucket()
+		call.observeEgress(customer, bucket, addedBytes)
+		call.observedEgressBytes = byteCount
+	}
 }
 
 // getBilledBucket omits a bucket that may not exist, so that arbitrary names do not fill the usage records.

@@ -68,6 +68,9 @@ type Options struct {
 	TrustedProxies []netip.Prefix
 	// Observe, if set, is called at the end of each request.
 	Observe func(Outcome)
+	// ObserveEgress, if set, gets the further bytes of each running download about once a second. customer and bucket
+	// are those of its Outcome, whose status is no server error.
+	ObserveEgress func(customer, bucket string, byteCount int64)
 	// IsBackendSaturated, if set, makes new requests queue, as a saturated CPU does.
 	IsBackendSaturated func() bool
 }
@@ -125,6 +128,9 @@ type call struct {
 	route route
 	// bucketClaim is nil until the request is admitted.
 	bucketClaim *access.BucketClaim
+	// observeEgress is Options.ObserveEgress. observedEgressBytes is the sum of the bytes that it has got.
+	observeEgress       func(customer, bucket string, byteCount int64)
+	observedEgressBytes int64
 }
 
 func (handler *handler) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Request) {
@@ -141,6 +147,10 @@ func (handler *handler) ServeHTTP(writer http.ResponseWriter, httpRequest *http.
 	if observe := handler.options.Observe; observe != nil {
 		defer call.reportOutcome(observe, time.Now())
 	}
+	if call.observeEgress = handler.options.ObserveEgress; call.observeEgress != nil {
+		call.response.SetDownloadObserver(call)
+	}
+	// This runs before reportOutcome, which reads call.observedEgressBytes.
 	defer call.response.StopProgressChecks()
 	if err := handler.admitAndDispatch(call); err != nil {
 		call.response.WriteError(err)

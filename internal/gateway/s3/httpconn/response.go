@@ -5,11 +5,16 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"restripe/internal/base/clock"
 	"restripe/internal/base/timing"
 )
+
+// DownloadObserver gets the body bytes that a download has written so far, each progressCheckInterval. The calls come
+// from one other goroutine, and end before StopProgressChecks returns.
+type DownloadObserver interface{ ObserveDownload(byteCount int64) }
 
 // ResponseWriter fails a write of the response that blocks while the client acknowledges nothing for ProgressTimeout.
 type ResponseWriter struct {
@@ -20,11 +25,13 @@ type ResponseWriter struct {
 	pacer      Pacer
 	// isDownload means that the response has a Content-Length, so that a flush does not change its encoding.
 	isDownload bool
+	// downloadObserver may be nil.
+	downloadObserver DownloadObserver
 	// stopChecks is nil until the first write.
 	stopChecks func()
 	// status is 0 until WriteHeader is called.
 	status       int
-	byteCount    int64
+	byteCount    atomic.Int64
 	firstWriteAt time.Time
 	onFirstWrite func()
 	// err is the first error of the connection.
@@ -57,7 +64,7 @@ func (writer *ResponseWriter) Write(data []byte) (writtenSize int, err error) {
 		}
 		extendWriteDeadline(writer.controller)
 		count, err := writer.writePiece(piece)
-		writer.byteCount += int64(count)
+		writer.byteCount.Add(int64(count))
 		writtenSize += count
 		if err != nil {
 			writer.err = err
@@ -93,6 +100,9 @@ func (writer *ResponseWriter) startProgressChecks() {
 				previousBytes = acknowledgedBytes
 				extendWriteDeadline(writer.controller)
 			}
+			if writer.isDownload && writer.downloadObserver != nil {
+				writer.downloadObserver.ObserveDownload(writer.GetByteCount())
+			}
 			return true
 		},
 	)
@@ -109,7 +119,7 @@ func (writer *ResponseWriter) StopProgressChecks() {
 // without a body after the handler has returned.
 func (writer *ResponseWriter) FinishResponse() {
 	extendWriteDeadline(writer.controller)
-	if writer.byteCount > 0 && writer.err == nil {
+	if writer.GetByteCount() > 0 && writer.err == nil {
 		writer.err = writer.controller.Flush()
 	}
 }
@@ -123,7 +133,7 @@ func extendWriteDeadline(controller *http.ResponseController) {
 func (writer *ResponseWriter) GetStatus() int { return writer.status }
 
 // GetByteCount returns the number of body bytes written so far.
-func (writer *ResponseWriter) GetByteCount() int64 { return writer.byteCount }
+func (writer *ResponseWriter) GetByteCount() int64 { return writer.byteCount.Load() }
 
 // GetError returns the first error of the connection.
 func (writer *ResponseWriter) GetError() error { return writer.err }
@@ -134,7 +144,13 @@ func (writer *ResponseWriter) GetFirstWriteTime() time.Time { return writer.firs
 // SetFirstWriteCallback makes the first write of the body call callback.
 func (writer *ResponseWriter) SetFirstWriteCallback(callback func()) { writer.onFirstWrite = callback }
 
-// StartDownload makes each following write reach the socket at once. The response must have a Content-Length.
+// SetDownloadObserver must precede the first write.
+func (writer *ResponseWriter) SetDownloadObserver(observer DownloadObserver) {
+	writer.downloadObserver = observer
+}
+
+// StartDownload makes each write reach the socket at once. It must precede the first. The response must have a
+// Content-Length and its final status.
 func (writer *ResponseWriter) StartDownload(pace Pacer) { writer.pacer, writer.isDownload = pace, true }
 
 // FlushBuffer sends the bytes that net/http has buffered.
