@@ -60,3 +60,17 @@ Another review found `TestConfirmationIncludesTheWholeRenamedRack` weaker, which
 The layout is now a renaming, so both nodes are confirmed instead of one. Two others check that a move confirms only the selected node.
 
 `TestDrainIsBlockedWithTheReason` had called only `DecideWithoutConversion`. It runs `Decide` from an open volume again. A lack of space now prevents the split, which a pause no longer does.
+
+## Changed tests of racks
+
+A third model-run review compared these with their versions before the fixes of F1430 to F1463. None of them is in 275d141b.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestVotersSurviveARackUnderBothNames` | It expected 12 voters instead of 11 after one server's move, until the fix of F1431 was reverted | Right. It has its earlier assertions again, and always required that the voters survive a rack under both names |
+| `TestConfirmationIncludesTheWholeRenamedRack` | Two more layouts, at levels 4 and 5 | Right, and stricter. The layout that it had dropped confirms both nodes, because all files of that rack have one new name |
+| `TestNewHostCountsInARenamedRack` | It compares joined racks instead of `placement.Node.Rack` | Right, and as strict: that field held the joined name before. It fails if the join is left out. It checks the join only; writes now prefer a joined rack and no longer require it (F1430) |
+| `TestSlotThatExceedsAJoinedRackKeepsTheRecordedRacks` (F1432) | Its nodes have `JoinedRack` instead of `RecordedRack` | Right, and as strict. The layout, seeds and assertions are the same |
+| `TestCohortsJoinAndLeaveARebalanceSeparately` | Its set-up became a function | The assertions are the same |
+
+No Go test was deleted or renamed with those fixes. Seven expected failures were deleted: F1384, F1410, F1420, F1430 and F1461 to F1463. Each of those scripts passed once, unchanged.
