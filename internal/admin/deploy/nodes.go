@@ -55,8 +55,8 @@ func (host Host) planNodes(
 		if !isNewDisk && (node.LinkBandwidth != previous[index].LinkBandwidth || node.SharesLink != previous[index].SharesLink) {
 			merger.notices.addNode(changedLinkNotice, node.Name)
 		}
-		if isNewDisk && slices.Contains(roles, config.RoleMetadata) &&
-			slices.Contains(previous.listRoles(), config.RoleMetadata) {
+		if slices.Contains(roles, config.RoleMetadata) && slices.Contains(previous.listRoles(), config.RoleMetadata) &&
+			!isSameDisk(disk, previous.getPrimaryNode().Directory, hostDirectory) {
 			merger.notices.addNode(movedRoleNotice, node.Name)
 		}
 		nodes = append(nodes, node)

@@ -322,3 +322,24 @@ func TestOnlyAReusedNameIsCheckedForRevocation(t *testing.T) {
 	checkErr = nil
 	require.Equal(t, []string{"b-0"}, listCheckedNames("a disks=/a,/c\nb"))
 }
+
+// F1564. A disk that already stores shards has no replica either.
+func TestEveryMoveOfTheMetadataRoleIsReported(t *testing.T) {
+	for _, test := range []struct{ firstFields, secondFields, expectedName string }{
+		{"disks=/a,/b", "disks=/b", "a-1"},
+		{"disks=/a,/b", "disks=/c,/b", "a-0"},
+		{"disks=/a,/b", "disks=/a metadata_disk=/b", "a-1"},
+		{"disks=/a,/b", "disks=/b,/a,/c", ""},
+		{"disks=/a,/b", "disks=/b metadata_disk=/a", ""},
+		{"disks=/a,/b roles=storage", "disks=/b roles=storage,metadata", ""},
+	} {
+		deployment := newTestDeployment(t)
+		deployment.loadNodes("a " + test.firstFields + "\nb")
+		deployment.loadNodes("a " + test.secondFields + "\nb")
+		if test.expectedName == "" {
+			require.NotContains(t, strings.Join(deployment.notices, "\n"), movedRoleNotice, test)
+		} else {
+			require.Contains(t, deployment.notices, movedRoleNotice+" in the file of "+test.expectedName+".", test)
+		}
+	}
+}
