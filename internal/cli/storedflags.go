@@ -43,10 +43,11 @@ func recordFlags(flags *pflag.FlagSet) storedFlags {
 }
 
 // restoreFlags sets each flag that the command line omits to its arguments in directory, and returns those flags.
-func restoreFlags(flags *pflag.FlagSet, directory string) (restored []string, err error) {
-	previous, err := storedFlagsFile.Load(vfs.Default, directory)
+// previous holds all flags in directory.
+func restoreFlags(flags *pflag.FlagSet, directory string) (previous storedFlags, restored []string, err error) {
+	previous, err = storedFlagsFile.Load(vfs.Default, directory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%w; delete that file, and pass all flags again", err)
+		return nil, nil, fmt.Errorf("%w; delete that file, and pass all flags again", err)
 	}
 	for _, name := range slices.Sorted(maps.Keys(previous)) {
 		if flags.Changed(name) {
@@ -54,12 +55,20 @@ func restoreFlags(flags *pflag.FlagSet, directory string) (restored []string, er
 		}
 		for _, argument := range previous[name] {
 			if err := flags.Set(name, argument); err != nil {
-				return nil, fmt.Errorf("%s in %s: %w", storedFlagsFile.FileName, directory, err)
+				return nil, nil, fmt.Errorf("%s in %s: %w", storedFlagsFile.FileName, directory, err)
 			}
 			restored = append(restored, fmt.Sprintf("--%s=%s", name, argument))
 		}
 	}
-	return restored, nil
+	return previous, restored, nil
+}
+
+// getClearedArgument returns the stored value of the string flag name, if its currentValue is empty.
+func (stored storedFlags) getClearedArgument(name, currentValue string) string {
+	if arguments := stored[name]; len(arguments) > 0 && currentValue == "" {
+		return arguments[len(arguments)-1]
+	}
+	return ""
 }
 
 func (stored storedFlags) saveFlags(directory string) error {

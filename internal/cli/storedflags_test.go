@@ -78,3 +78,21 @@ func TestEmptyDiskFlagDropsTheDiskOfAnEarlierRun(t *testing.T) {
 		require.Equal(t, expected, deployNode(t, directory), flag)
 	}
 }
+
+// F1632.
+func TestEmptyDiskFlagKeepsADiskThatItHasNotSet(t *testing.T) {
+	for flag, field := range map[string]string{"--journal-disk=": "journal_disk", "--metadata-disk=": "metadata_disk"} {
+		directory, hostsPath := t.TempDir(), filepath.Join(t.TempDir(), "hosts.txt")
+		require.NoError(t, os.WriteFile(hostsPath, []byte("host1 "+field+"=/flash\n"), 0o600))
+		var output bytes.Buffer
+		arguments := []string{"deploy", "--dir", directory, hostsPath, flag + "/other"}
+		require.Zero(t, RunCommand(t.Context(), arguments, &output, &output), output.String())
+		expected, err := config.LoadServer(filepath.Join(directory, "hosts", "host1", "host1-0.yaml"))
+		require.NoError(t, err)
+		for range 2 {
+			// Without admin.yaml, deploy connects to no seed.
+			require.NoError(t, os.Remove(filepath.Join(directory, "admin.yaml")))
+			require.Equal(t, expected, deployNode(t, directory, flag), flag)
+		}
+	}
+}

@@ -43,7 +43,7 @@ func (host Host) planNodes(
 		isNewDisk := !isSameDisk(disk, previous[index].Directory, hostDirectory)
 		node := host.newNode(index, portOffsets[index], disk, roles, options)
 		if disk != host.MetadataDisk {
-			node.JournalDirectory = host.selectJournalDirectory(node, previous[index], options)
+			node.JournalDirectory = host.selectJournalDirectory(node, previous[index], options, hostDirectory)
 		}
 		node, err := merger.mergeNode(node, isNewDisk)
 		if err != nil {
@@ -86,12 +86,13 @@ const movedJournalNotice = "Stop each node and move its journal's files: journal
 
 // selectJournalDirectory keeps that of previous even if the option is not repeated, because the node would not start
 // without it. A node without the storage role gets one too, so that it can release its journal.
-func (host Host) selectJournalDirectory(node, previous config.Server, options Options) string {
+func (host Host) selectJournalDirectory(node, previous config.Server, options Options, hostDirectory string) string {
 	journalDisk := cmp.Or(host.JournalDisk, options.JournalDisk)
 	switch {
 	case journalDisk != "":
 		return filepath.Join(journalDisk, node.Name)
-	case options.DropsJournalDisks:
+	case options.DroppedJournalDisk != "" &&
+		isSameDisk(filepath.Join(options.DroppedJournalDisk, node.Name), previous.JournalDirectory, hostDirectory):
 		return ""
 	}
 	return previous.JournalDirectory
@@ -118,11 +119,13 @@ func (host *Host) resolveDisks(previous previousNodes, options Options, hostDire
 		return nil
 	}
 	host.MetadataDisk = cmp.Or(host.MetadataDisk, options.MetadataDisk)
-	if host.MetadataDisk == "" && len(previous) > 0 && !options.DropsMetadataDisks {
+	if host.MetadataDisk == "" && len(previous) > 0 {
 		// The only disk of a host without the storage role follows the disks of its line, if that names any.
 		primary := previous.getPrimaryNode()
 		isSeparate := previous.hasMetadataDisk() || !hasOwnDisks && !slices.Contains(primary.Roles, config.RoleStorage)
-		if isSeparate && slices.Contains(primary.Roles, config.RoleMetadata) && !isListed(primary.Directory) {
+		isDropped := options.DroppedMetadataDisk != "" &&
+			isSameDisk(options.DroppedMetadataDisk, primary.Directory, hostDirectory)
+		if isSeparate && !isDropped && slices.Contains(primary.Roles, config.RoleMetadata) && !isListed(primary.Directory) {
 			host.MetadataDisk = primary.Directory
 		}
 	}
