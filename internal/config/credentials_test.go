@@ -3,6 +3,7 @@ package config
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -70,4 +71,27 @@ func TestReusedNameGetsAFileOfTheCurrentAuthority(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, issuer.GetCurrentName(), credentials.Describe().Issuer)
 	require.Equal(t, []string{issuer.GetCurrentName()}, credentials.Describe().Authorities)
+}
+
+// F1635.
+func TestListFilesChecksThatALinkedFileCanBeReplaced(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, IssueCredentials(directory, nil))
+	adminPath := GetCredentialsPath(directory, AdminName)
+	encoded, err := os.ReadFile(adminPath)
+	require.NoError(t, err)
+	// The name of the temporary file exceeds NAME_MAX, which unlike a permission also applies to root.
+	targetPath := filepath.Join(t.TempDir(), strings.Repeat("x", 255))
+	require.NoError(t, os.WriteFile(targetPath, encoded, 0o600))
+	require.NoError(t, os.Symlink(targetPath, filepath.Join(directory, "admin-backup.pem")))
+	issuer, err := LoadIssuer(directory)
+	require.NoError(t, err)
+	files, err := issuer.ListFiles()
+	require.NoError(t, err)
+	require.Len(t, files, 1)
+	require.Contains(t, files, adminPath)
+
+	require.NoError(t, os.Rename(filepath.Join(directory, "admin-backup.pem"), adminPath))
+	_, err = issuer.ListFiles()
+	require.ErrorContains(t, err, "cannot replace the target of the symbolic link "+adminPath)
 }

@@ -8,6 +8,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/google/renameio/v2"
+
 	"restripe/internal/base/statefile"
 	"restripe/internal/rpc"
 )
@@ -173,6 +175,7 @@ func (issuer *Issuer) writeFile(path string, credentials *rpc.Credentials) error
 
 // ListFiles returns the credentials of the cluster in the directory and below it, by a path without symbolic links. It
 // follows the links to files, but of those to directories only the directory itself and AdministratorsSubdirectory.
+// A linked file that cannot be replaced is an error if the link has its holder's name. Any other is a copy, and omitted.
 func (issuer *Issuer) ListFiles() (map[string]*rpc.Credentials, error) {
 	directory, err := filepath.Abs(issuer.directory)
 	if err != nil {
@@ -197,14 +200,33 @@ func (issuer *Issuer) collectFiles(directory string, files map[string]*rpc.Crede
 		path, encoded, err := readRegularFile(filepath.Join(directory, name))
 		// The directory may hold other PEM files, such as the certificate of the gateways, or an unreadable link to it.
 		credentials, parseErr := rpc.ParseCredentials(encoded)
-		if parseErr == nil && credentials.GetClusterID() == issuer.GetClusterID() {
-			files[path] = credentials
-		}
+		isOfCluster := parseErr == nil && credentials.GetClusterID() == issuer.GetClusterID()
 		if entry.Type().IsRegular() {
+			if isOfCluster {
+				files[path] = credentials
+			}
 			return err
+		}
+		if !isOfCluster {
+			return nil
+		}
+		if err := checkReplacement(path); err == nil {
+			files[path] = credentials
+		} else if entry.Name() == GetCredentialsPath("", credentials.GetHolder().Name) {
+			return fmt.Errorf("cannot replace the target of the symbolic link %s: %w; make its directory writable, "+
+				"or put a copy of the file in place of the link", filepath.Join(directory, name), err)
 		}
 		return nil
 	})
+}
+
+// checkReplacement fails if WriteSecretFile could not create its temporary file for path.
+func checkReplacement(path string) error {
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)))
+	if err != nil {
+		return err
+	}
+	return file.Cleanup()
 }
 
 // readRegularFile resolves the symbolic links in path. content is nil for any other kind of file.
