@@ -179,9 +179,11 @@ func TestOversizedSnapshotDiscardsDataOnlyFromLevel5(t *testing.T) {
 	viewState := func() error { return small.host.ViewStoredState(testTablet, func(Reader, uint64) error { return nil }) }
 	waitUntil(t, "a third snapshot has begun", func() bool { return fileCount.Load() > 3 })
 	// The former release would serve a replica without data, so no replica may discard its data below level 5.
+	require.NoError(t, viewState())
+	replicaIndex := small.host.getDriver(testTablet).status.Load().Applied
 	var violation error
-	if viewState() == nil {
-		violation = errors.New("after two snapshots that did not fit, the replica still has its outdated data")
+	if replicaIndex < appliedIndex {
+		violation = fmt.Errorf("after two snapshots, the applied index is %d, expected %d", replicaIndex, appliedIndex)
 	}
 	knownbug.ExpectFailure(t, "K18", violation)
 
