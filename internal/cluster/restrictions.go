@@ -5,6 +5,11 @@ import "slices"
 // maxRestrictionCount bounds the log, which every node stores again after each change.
 const maxRestrictionCount = 512
 
+// MaxRestrictionLogBytes bounds the JSON of a log's entries. The longest subject is an access key of 128 characters,
+// none of which is escaped.
+const MaxRestrictionLogBytes = maxRestrictionCount *
+	(len(`{"number":18446744073709551615,"kind":"revocation","subject":""},`) + 128)
+
 // RestrictionKind says what a Restriction has done to its subject.
 type RestrictionKind string
 

@@ -20,9 +20,9 @@ import (
 	"restripe/internal/tablet/pebblefs"
 )
 
-// protectionFormat has room for about 400 further revocations on a full disk.
+// protectionFormat has room for a full log of restrictions and about 400 further revoked certificates on a full disk.
 var protectionFormat = statefile.Format[cluster.ProtectionRecord]{
-	FileName: "protection.json", Version: 1, SpareBytes: 16 << 10,
+	FileName: "protection.json", Version: 1, SpareBytes: cluster.MaxRestrictionLogBytes + 16<<10,
 }
 
 // A node without a key delays the call of a storage node for keyTimeout, and then refuses it.

@@ -2,6 +2,8 @@ package server
 
 import (
 	"bytes"
+	"fmt"
+	"math"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -16,6 +18,8 @@ import (
 	"restripe/internal/base/statefile"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/access"
+	"restripe/internal/rpc"
 	"restripe/internal/rpc/rpctest"
 	"restripe/internal/storage"
 )
@@ -87,6 +91,25 @@ func TestProtectionRecordIsStoredOnAFullDisk(t *testing.T) {
 	stored, err = storeAndReload(strings.Repeat("r", 2*protectionFormat.SpareBytes))
 	require.ErrorIs(t, err, syscall.ENOSPC)
 	require.Equal(t, longName, stored)
+}
+
+// F1606.
+func TestSpareBytesHoldAFullRestrictionLogAndRevokedSerials(t *testing.T) {
+	const subjectLength, serialCount = 128, 400
+	require.Error(t, access.ValidateKeyPair(strings.Repeat("k", subjectLength+1), "secret-key"))
+	var record cluster.ProtectionRecord
+	record.Restrictions.ChangeCount = math.MaxUint64 / 10 * 9
+	empty, err := protectionFormat.Encode(record)
+	require.NoError(t, err)
+	for index := 0; record.Restrictions.DroppedNumber == 0; index++ {
+		record.Restrictions = record.Restrictions.AddEntry(cluster.KeyRevocation, fmt.Sprintf("%0*d", subjectLength, index))
+	}
+	for index := range serialCount {
+		record.RevokedSerials = record.RevokedSerials.AddSerials(rpc.SerialNumber(fmt.Sprintf("f%031x", index)))
+	}
+	full, err := protectionFormat.Encode(record)
+	require.NoError(t, err)
+	require.LessOrEqual(t, len(full)-len(empty), protectionFormat.SpareBytes)
 }
 
 func TestRootFileRefusesCorruptionAndUnknownFormats(t *testing.T) {

@@ -8,6 +8,6 @@
 - **Test.** `TestProtectionRecordIsStoredOnAFullDisk`.
 - **Cost.** A power loss during that write can tear the file. The node then ignores it, and the root sends it again.
 - **Second fix.** About 1 in 100 revocations still waited, because the record outgrew its last block. Every atomic write now appends 16 KiB of spaces, which no other writer can take and the former release ignores. The overwrite first deletes the temporary file of the failed write.
-  That costs 16 KiB per node and change. The script that showed it, with 120 revocations, passes.
+  That costs 16 KiB per node and change. The script that showed it, with 120 revocations, passes. [F1606](f1606-restrictions-outgrow-the-spare-bytes.md) has raised that size.
 - **Open.** The commands still wait, and name the node, if the file system copies on write, after about 400 revocations on one full disk, or if the disk was full before the upgrade and the record outgrows its block. `f1331_record_outgrows_a_full_disk.py` shows the last.
   Succeeding would be wrong: after a restart that node accepts the certificate until the root reaches it.
