@@ -9,7 +9,6 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
-	"restripe/internal/rpc"
 	"restripe/internal/shard"
 )
 
@@ -48,7 +47,8 @@ func (editor Editor) UpdateNode(node, next cluster.Node) {
 
 // RevokeReplacedCertificate revokes the own certificate of former if next has the same name and a certificate with
 // other roles. deploy issues that one, but cannot reach the cluster. Nothing is revoked if the certificate of next has
-// another name, or a third node has either, as after an exchange of disks or a copy of the wrong file.
+// another name or may be a third node's own, or if a third node runs with the replaced one, as after an exchange of
+// disks or a copy of the wrong file.
 func (editor Editor) RevokeReplacedCertificate(former cluster.Node, next cluster.NodeInfo) {
 	replaced := former.GetOwnCertificate()
 	if replaced == nil || next.CertificateSerial == replaced.Serial || next.CertificateSerial == "" ||
@@ -56,10 +56,10 @@ func (editor Editor) RevokeReplacedCertificate(former cluster.Node, next cluster
 		slices.Equal(replaced.Roles, next.ListCertificateRoles()) {
 		return
 	}
-	serials := []rpc.SerialNumber{replaced.Serial, next.CertificateSerial}
 	for _, nodes := range []map[topology.NodeID]cluster.Node{editor.Nodes, editor.changes.nodes} {
 		for id, other := range nodes {
-			if slices.Contains(serials, other.CertificateSerial) && id != former.ID && id != next.ID &&
+			mayOwnNext := other.CertificateSerial == next.CertificateSerial && !other.HasForeignCertificate()
+			if (mayOwnNext || other.CertificateSerial == replaced.Serial) && id != former.ID && id != next.ID &&
 				other.State != cluster.NodeReplaced {
 				return
 			}

@@ -1,10 +1,12 @@
 package membership
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/base/knownbug"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
 	"restripe/internal/control/coordinator/mapstore"
@@ -92,6 +94,54 @@ func TestChangeOfRolesRevokesTheReplacedCertificate(t *testing.T) {
 			require.Equal(t, test.expected, f.GetMap().RevokedSerials)
 		})
 	}
+}
+
+// reportOwnCertificate returns a root in which a node has lost a role, and has run with a wrong file
+// and then with its own. A second node has its certificate secondSerial meanwhile.
+func reportOwnCertificate(t *testing.T, secondSerial rpc.SerialNumber) roottest.Fixture {
+	storage, both := []config.Role{config.RoleStorage}, []config.Role{config.RoleStorage, config.RoleGateway}
+	f := roottest.NewWithNodes(t,
+		cluster.Node{NodeInfo: cluster.NodeInfo{
+			ID: 1, Name: "first", Roles: both, CertificateSerial: "former", CertificateHolder: "first",
+		}},
+		cluster.Node{NodeInfo: cluster.NodeInfo{
+			ID: 2, Name: "second", Roles: storage, CertificateSerial: secondSerial, CertificateHolder: "first",
+		}})
+	for _, certificate := range []cluster.NodeCertificate{
+		{Holder: "second", Serial: "other"}, {Holder: "first", Serial: "current"},
+	} {
+		f.MustEditMap(func(editor mapstore.Editor) error {
+			node := editor.Nodes[1]
+			info := node.NodeInfo
+			info.Roles, info.CertificateSerial, info.CertificateHolder = storage, certificate.Serial, certificate.Holder
+			editor.UpdateNode(node, mapstore.ApplyInfo(node, info))
+			return nil
+		})
+	}
+	return f
+}
+
+// F1605.
+func TestExchangeOfFilesRevokesTheReplacedCertificate(t *testing.T) {
+	require.Equal(t, cluster.SerialSet("former"), reportOwnCertificate(t, "current").GetMap().RevokedSerials)
+}
+
+func TestReplacedCertificateOfARunningNodeIsNotRevoked(t *testing.T) {
+	f := reportOwnCertificate(t, "former")
+	require.Empty(t, f.GetMap().RevokedSerials)
+
+	edited := f.MustEditMap(func(editor mapstore.Editor) error {
+		node := editor.Nodes[2]
+		info := node.NodeInfo
+		info.CertificateSerial, info.CertificateHolder = "other", "second"
+		editor.UpdateNode(node, mapstore.ApplyInfo(node, info))
+		return nil
+	})
+	var violation error
+	if edited.RevokedSerials != "former" {
+		violation = errors.New("the replaced certificate is still valid after both nodes have loaded their own")
+	}
+	knownbug.ExpectFailure(t, "F1605", violation)
 }
 
 func TestNewDiskWithOtherRolesRevokesTheReplacedCertificate(t *testing.T) {
