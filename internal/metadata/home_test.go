@@ -33,6 +33,7 @@ func TestForeignContentRaces(t *testing.T) {
 		"release before commit": testReleaseBeforeCommit, "snapshot of an earlier assembly": testSnapshotOfEarlierAssembly,
 		"recount after a transfer": testRecountAfterTransfer, "collection of an abandoned body": testAbandonedBody,
 		"repetition after a release": testRepetitionAfterRelease, "repetition after an abort": testRepetitionAfterAbort,
+		"renewal of a ticket": testTicketRenewal,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -136,6 +137,28 @@ func testLateHandover(s *homeScript) {
 	s.owner.expireUploads(Cutoffs{Lease: getFutureTime()})
 	s.deliverToHome(skipPause, 2, 1)
 	require.ErrorIs(s.t, applyUpdate(s.home, handOverBody, s.body), errkind.Unavailable)
+}
+
+// F1607.
+func testTicketRenewal(s *homeScript) {
+	listTickets := func() []table.Row[commitTicket] { return listRows(s.t, s.owner.takeSnapshot(), ticketTable) }
+	require.NoError(s.t, applyUpdate(s.owner, createTicket, TicketRequest{s.body.ContentAddress, 1}))
+	require.NoError(s.t, applyUpdate(s.home, handOverBody, s.body))
+	s.owner.requireUpdate(func(transaction *tablet.Transaction) error {
+		ticketTable.Put(transaction, s.body.getUploadKey(), commitTicket{1, transaction.GetTime().Add(-time.Hour)})
+		return nil
+	})
+	require.ErrorIs(s.t, applyUpdate(s.home, renewTicket, s.body.ContentAddress), ErrKeyMoved)
+	require.NoError(s.t, applyUpdate(s.owner, renewTicket, s.body.ContentAddress))
+	s.owner.expireUploads(Cutoffs{Lease: time.Now()})
+	require.Len(s.t, listTickets(), 1)
+
+	// The expiry of a ticket that a late renewal had restored would free a committed content.
+	commit := CommitObjectRequest{BodyRequest: s.body, Object: Object{Content: s.body.Content, Size: s.body.EndOffset}}
+	require.NoError(s.t, applyUpdate(s.owner, commitForeignObject, commit))
+	s.addVersion("a", s.body.Content, BodyID{})
+	require.NoError(s.t, applyUpdate(s.owner, renewTicket, s.body.ContentAddress))
+	require.Empty(s.t, listTickets())
 }
 
 func testAbandonedBody(s *homeScript) {

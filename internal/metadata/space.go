@@ -24,7 +24,7 @@ func admitWrites(transaction *tablet.Transaction, request any) error {
 func isAlwaysAdmitted(request any) bool {
 	switch request := request.(type) {
 	case PinRequest, ContentAddress:
-		// A ContentAddress is the request of AbortUpload, AbortTicket or FenceUpload.
+		// A ContentAddress is the request of AbortUpload, AbortTicket, RenewTicket or FenceUpload.
 		return true
 	case BodyRequest:
 		return request.Extent == nil

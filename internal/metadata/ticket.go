@@ -19,6 +19,8 @@ const (
 	HandOverBody tablet.Method[BodyRequest, Empty] = "metadata.HandOverBody"
 	// CommitForeignObject follows, on the owner. It replaces the ticket with a version, and ignores the request's body.
 	CommitForeignObject tablet.Method[CommitObjectRequest, CommitResult] = "metadata.CommitForeignObject"
+	// RenewTicket is a method of the owner from release.Level5. It postpones the expiry of a ticket that still exists.
+	RenewTicket tablet.Method[ContentAddress, Empty] = "metadata.RenewTicket"
 	// AbortTicket is a method of the owner. It frees the body, unless that has been committed.
 	AbortTicket tablet.Method[ContentAddress, Empty] = "metadata.AbortTicket"
 )
@@ -26,7 +28,8 @@ const (
 // commitTicket is the owner's reference to a foreign body that is about to be committed. The commit, an abort and the
 // expiry all delete it, so only one of them takes effect.
 type commitTicket struct {
-	Home      tablet.ID `cbor:"1,keyasint"`
+	Home tablet.ID `cbor:"1,keyasint"`
+	// CreatedAt is the time of the last renewal, if there was one.
 	CreatedAt time.Time `cbor:"2,keyasint"`
 }
 
@@ -69,6 +72,18 @@ func commitForeignObject(transaction *tablet.Transaction, request CommitObjectRe
 	enqueueMessage(transaction, ticket.Home, message{Kind: commitMessage, Content: request.Content})
 	request.Object.Home = ticket.Home
 	return commitVersion(transaction, request)
+}
+
+func renewTicket(transaction *tablet.Transaction, address ContentAddress) (Empty, error) {
+	if err := requireOwnedKey(transaction, address.ObjectAddress); err != nil {
+		return Empty{}, err
+	}
+	ticket, exists, err := ticketTable.Get(transaction, address.getUploadKey())
+	if exists {
+		ticket.CreatedAt = transaction.GetTime()
+		ticketTable.Put(transaction, address.getUploadKey(), ticket)
+	}
+	return Empty{}, err
 }
 
 func abortTicket(transaction *tablet.Transaction, address ContentAddress) (Empty, error) {

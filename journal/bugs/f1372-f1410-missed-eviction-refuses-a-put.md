@@ -18,6 +18,6 @@
   | Let the records expire | PUTs would wait for the root, and the race would remain |
   | Keep the refused content by a pin | The collection of an aborted body ignores pins |
 
-- **What remains.** The ticket of a key that has moved during its upload lasts 30 s. If the rewrite takes longer, and the content is also collected, the PUT gets 503.
+- **What remained** is [F1607](f1607-rewrite-outlasts-its-ticket.md): the ticket of a key that had moved during its upload expired in a long rewrite.
 - **Check.** Six clients wrote and verified objects of up to 30 MiB for 30 s on real processes, while another gateway changed the default 69 times and `gc` ran every 2 s. 173 of 5,205 PUTs got 503 before, and none of 4,749 after.
 - **Tests.** `TestGatewayEvictsBucketsAfterItsOutage`, `TestEncryptedObjects/PutFollowsDefault`, `TestRanges/RewriteOfMovedKey`, `TestLongCopyReplacesAnOutdatedDefaultBeforeItsHeaders`.

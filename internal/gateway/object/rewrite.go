@@ -20,6 +20,10 @@ func (request PutRequest) needsRewrite(err error) bool {
 func (writer *bodyWriter) rewriteObject(
 	ctx context.Context, request PutRequest, refused metadata.Object,
 ) (object metadata.Object, err error) {
+	if writer.mayHaveTicket && isLevel5Active(writer.store.cluster) {
+		stopRenewing := tabletcall.StartRenewing(ctx, writer.renewTicket)
+		defer stopRenewing()
+	}
 	source := readpath.ContentRange{
 		Home: writer.leaseTablet, Address: writer.lease.ObjectAddress, Object: refused, Length: refused.Size,
 		DataKey: request.Body.DataKey,

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -56,7 +57,7 @@ func testPutFollowsDefaultEncryption(t *testing.T, c *testCluster) {
 }
 
 // F1410: the key moves before the first commit, and the default changes before each of the first two. Collections
-// precede both rewrites.
+// precede both rewrites, and the first outlasts a ticket that is not renewed (F1607).
 func testRewriteOfMovedKey(t *testing.T, c *rangeCluster) {
 	g, other, data := newEncryptingGateway(c.createRangeBucket(t)), c.startGateway(t), generateBytes(1, 3*rowSize)
 	home := c.fetchBucket(g.gateway).SelectTablet("key")
@@ -74,6 +75,10 @@ func testRewriteOfMovedKey(t *testing.T, c *rangeCluster) {
 		policy, err := g.GetDefaultEncryption(g.ctx, g.bucket)
 		if rewriteCount++; rewriteCount == 1 {
 			other.changeDefaultEncryption(g.bucket, datakey.ModeKMS)
+			time.Sleep(metadata.LeaseDuration)
+			assert.NoError(t, c.admin.CollectGarbage(c.ctx, false))
+			// The collection has this long to free the content. With shouldWait, it would wait for the rewrite.
+			time.Sleep(5 * time.Second)
 		}
 		assert.NoError(t, c.admin.CollectGarbage(c.ctx, false))
 		return datakey.GenerateKey(policy, 1, g.wrappingKey), &policy, err
