@@ -651,6 +651,24 @@ func TestImportKeepsProtection(t *testing.T) {
 			setRetention(minio.Compliance, time.Hour)
 			run.requireExactCopy()
 		}},
+		// F1645.
+		{"cluster with the version IDs of versitygw as the source", minio.Enabled, func(t *testing.T, run mockImport) {
+			run.documents["object-lock"] = "<ObjectLockConfiguration><ObjectLockEnabled>Enabled</ObjectLockEnabled>" +
+				"</ObjectLockConfiguration>"
+			null := run.addVersion("key", "content")
+			null.id, run.now = "null", null.modifiedAt
+			run.addVersion("key").id = formatULID(1)
+			run.addVersion("other", "content").id = formatULID(2)
+			run.requireExactCopy()
+			require.NoError(t, run.target.RemoveObject(t.Context(), run.bucket, "key", minio.RemoveObjectOptions{}))
+			require.NoError(t, run.target.SetObjectLockConfig(t.Context(), run.bucket, new(minio.Compliance), new(uint(30)),
+				new(minio.Days)))
+			second := run
+			second.bucket, second.fixture.sourceEndpoint, second.fixture.sourceBucket = run.bucket+"-copy", "", run.bucket
+			second.requireSuccess()
+			second.requireSuccess("--verify")
+			require.Equal(t, run.fetchTarget(), second.fetchTarget())
+		}},
 		// F1600.
 		{"Object Lock without versioning", "", func(t *testing.T, run mockImport) {
 			run.addVersion("key", "first")

@@ -48,6 +48,8 @@ type bucket struct {
 	configuration bucketConfiguration
 	// isVersityGateway is set by fetchSetting, from the Server header.
 	isVersityGateway bool
+	// isRestripe is set by fetchSetting. The version IDs of such a store may be the imported ones of any other.
+	isRestripe bool
 	// startedAt is the start of the command by the clock of a source.
 	startedAt time.Time
 	// markerKeys has the keys after which a listing of a source's versions has continued on another page.

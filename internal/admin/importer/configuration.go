@@ -12,6 +12,8 @@ import (
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/sse"
+
+	"restripe/internal/gateway/s3/exchange"
 )
 
 // bucketConfiguration has the settings that protect the versions of a bucket.
@@ -69,6 +71,9 @@ func (b *bucket) fetchSetting(ctx context.Context, subresource, rootName string,
 				now = date
 			}
 			b.isVersityGateway = received.Get("Server") == "VERSITYGW"
+			if received.Get(exchange.StoreHeader) != "" {
+				b.isRestripe = true
+			}
 			return decodeDocument(body, rootName, document)
 		})
 		// A store without the setting may ignore the parameter, and list the bucket.

@@ -273,7 +273,7 @@ func (b *bucket) resolveEntries(ctx context.Context, listed listedKey) ([]listed
 		isUnchanged := slices.Equal(newHistory(repeated.entries), newHistory(listed.entries))
 		listed = listedKey{listed.key, repeated.entries, repeated.isAtPageBoundary && !isUnchanged}
 	}
-	return sortEntries(listed.entries, b.hasMarkerOrder.Load())
+	return sortEntries(listed.entries, b.isRestripe || b.hasMarkerOrder.Load())
 }
 
 // fetchHistory lists one key by itself.

@@ -53,7 +53,7 @@ func (b *bucket) fetchLockDocument(ctx context.Context, listed version) (documen
 func (b *bucket) checkDefaultRetention(ctx context.Context, versions history) error {
 	retention := b.configuration.retention
 	for _, listed := range versions {
-		if retention.Mode == "" || listed.isDeleteMarker || !b.isVersityGateway && !isULID(listed.id) {
+		if retention.Mode == "" || listed.isDeleteMarker || b.isRestripe || !b.isVersityGateway && !isULID(listed.id) {
 			continue
 		}
 		var document lockDocument

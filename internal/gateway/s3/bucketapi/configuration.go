@@ -26,6 +26,7 @@ func (handler Handler) GetBucketVersioning(request *exchange.Request, response *
 	if err != nil {
 		return err
 	}
+	response.SetHeader(exchange.StoreHeader, "true")
 	return response.WriteResult("VersioningConfiguration", struct {
 		Status bucketmeta.Versioning `xml:",omitempty"`
 	}{configuration.Versioning})

@@ -37,6 +37,9 @@ const (
 	versionIDHeader         = "x-amz-version-id"
 )
 
+// StoreHeader, in the response to GetBucketVersioning, identifies this store to an import. A proxy may replace Server.
+const StoreHeader = "x-amz-restripe-store"
+
 // With these headers, PutObject, CompleteMultipartUpload and DeleteObject add a version that comes from another store.
 const (
 	OriginVersionHeader = "x-amz-restripe-version-id"
