@@ -128,6 +128,14 @@ func TestImportFindsKeysThatRecursiveListingsHide(t *testing.T) {
 			run.requireSuccess()
 			require.Empty(t, run.fetchTarget())
 		}},
+		// F1646.
+		{"digests and UUIDs as names in .uploads", "", func(_ *testing.T, run mockImport) {
+			run.emulateDirectories()
+			for _, name := range []string{"3f2b8c1e-7a4d-4e9b-b6c2-5d1f0a9e8c77", strings.Repeat("a", 40), strings.Repeat("b", 64)} {
+				run.addVersion(".uploads/"+name+"/photo.jpg", "content")
+			}
+			run.requireExactCopy()
+		}},
 		{"key that every recursive listing skips", "", func(_ *testing.T, run mockImport) {
 			run.emulateDirectories()
 			answerDirectories := run.intercept

@@ -21,7 +21,7 @@ var (
 	// hiddenDirectoryPattern matches the prefixes whose entries SeaweedFS lists only for a start-after within them.
 	hiddenDirectoryPattern = regexp.MustCompile(`(^|/)\.uploads/$|\.versions/$`)
 	// uploadPartsPattern matches the directory in which SeaweedFS keeps the parts of one multipart upload.
-	uploadPartsPattern = regexp.MustCompile(`^\.uploads/[0-9a-f_-]{36,}/$`)
+	uploadPartsPattern = regexp.MustCompile(`^\.uploads/[0-9a-f]{40}_[0-9a-f]{32}/$`)
 )
 
 // directoryWalk lists a source one directory at a time, and visits the keys that the target lacks. A recursive listing of
