@@ -136,6 +136,35 @@ func TestImportFindsKeysThatRecursiveListingsHide(t *testing.T) {
 			}
 			run.requireExactCopy()
 		}},
+		// F1647.
+		{"hidden directory that is an object", "", func(t *testing.T, run mockImport) {
+			run.emulateDirectories()
+			answerDirectories, etag := run.intercept, `"d41d8cd98f00b204e9800998ecf8427e-0"`
+			run.intercept = func(request *http.Request, response *httptest.ResponseRecorder) {
+				answerDirectories(request, response)
+				if request.Method == http.MethodHead && strings.HasSuffix(request.URL.Path, "/") {
+					response.Header().Set("ETag", etag)
+				}
+			}
+			run.addVersion("d/.uploads/key", "content")
+			run.requireExactCopy()
+			etag = `"3bb2feb7e61258b373ac25b4a937fcc9"`
+			for _, flags := range [][]string{nil, {"--verify"}} {
+				failures := run.requireFailure("that it does not list", flags...).Failures
+				require.Len(t, failures, 1)
+				require.Equal(t, "d/.uploads/", failures[0].Key)
+			}
+		}},
+		{"listed marker of a directory named .uploads", "", func(_ *testing.T, run mockImport) {
+			run.intercept = func(request *http.Request, response *httptest.ResponseRecorder) {
+				if isListing(request) {
+					response.Body = bytes.NewBufferString(
+						run.formatDirectoryListing(request.URL.Query(), func(string) bool { return false }))
+				}
+			}
+			run.addVersion(".uploads/", "")
+			run.requireExactCopy()
+		}},
 		{"key that every recursive listing skips", "", func(_ *testing.T, run mockImport) {
 			run.emulateDirectories()
 			answerDirectories := run.intercept

@@ -56,6 +56,7 @@ func (walk *directoryWalk) visitPrefix(ctx context.Context, prefix string) error
 			startAfter = prefix + "\x01"
 		}
 	}
+	hidden, isHiddenListed := prefix[:strings.LastIndexByte(prefix, '/')+1]+uploadsDirectory, false
 	for !walk.isFlatNamespace.Load() {
 		page, err := walk.source.fetchDirectoryPage(ctx, prefix, startAfter)
 		if err != nil {
@@ -68,6 +69,7 @@ func (walk *directoryWalk) visitPrefix(ctx context.Context, prefix string) error
 		// after a common prefix is within that subdirectory, so the next page starts after the name without the slash.
 		entries, lastName := page.listEntries(), startAfter
 		entryCount += len(entries)
+		isHiddenListed = isHiddenListed || slices.Contains(page.CommonPrefixes, hidden)
 		for _, entry := range entries {
 			lastName = max(lastName, prefix+strings.TrimSuffix(entry.Key[len(prefix):], "/"))
 		}
@@ -76,7 +78,6 @@ func (walk *directoryWalk) visitPrefix(ctx context.Context, prefix string) error
 		}
 		startAfter = lastName
 	}
-	hidden := prefix[:strings.LastIndexByte(prefix, '/')+1] + uploadsDirectory
 	if !strings.HasPrefix(hidden, prefix) || walk.isFlatNamespace.Load() {
 		return nil
 	}
@@ -89,7 +90,30 @@ func (walk *directoryWalk) visitPrefix(ctx context.Context, prefix string) error
 			return err
 		}
 	}
+	if !isHiddenListed {
+		if err := walk.reportDirectoryObject(ctx, hidden); err != nil {
+			return err
+		}
+	}
 	return walk.visitPrefix(ctx, hidden)
+}
+
+// reportDirectoryObject fails the key hidden, a directory that the listing of its parent omits, if it is also an object.
+// In SeaweedFS that is a directory marker, or the object without the final slash. Its other directories have ETags of 0 parts.
+func (walk *directoryWalk) reportDirectoryObject(ctx context.Context, hidden string) error {
+	header, err := walk.source.fetchDirectoryHeader(ctx, hidden)
+	if err != nil {
+		return err
+	}
+	if etag := trimETag(header.Get("ETag")); etag == "" || strings.HasSuffix(etag, "-0") {
+		return nil
+	}
+	// A store that answers a HEAD of any directory may give each an ETag.
+	if isStored, err := walk.source.hasDirectory(ctx, hidden+"absent/"); err != nil || isStored {
+		return err
+	}
+	return walk.recordOutcome(ctx, hidden,
+		errDifferent.Errorf("the source has an object with this key, with or without the final slash, that it does not list"))
 }
 
 func (walk *directoryWalk) visitPage(ctx context.Context, prefix string, page listingPage) error {
@@ -159,14 +183,23 @@ func (walk *directoryWalk) visitKeyIfMissing(ctx context.Context, key string, cu
 
 // hasDirectory reports whether a HEAD of directory succeeds. SeaweedFS answers it for all directories, S3 only for keys.
 func (b *bucket) hasDirectory(ctx context.Context, directory string) (bool, error) {
-	err := retryTransientErrors(ctx, func() error {
-		_, err := b.sendRequest(ctx, request{method: http.MethodHead, key: directory})
+	header, err := b.fetchDirectoryHeader(ctx, directory)
+	return header != nil, err
+}
+
+// fetchDirectoryHeader returns nil if a HEAD of directory fails with an error that is not transient.
+func (b *bucket) fetchDirectoryHeader(ctx context.Context, directory string) (header http.Header, err error) {
+	err = retryTransientErrors(ctx, func() (err error) {
+		header, err = b.sendRequest(ctx, request{method: http.MethodHead, key: directory})
 		return err
 	})
 	if isTransient(err) {
-		return false, fmt.Errorf("read the directory %q of bucket %q: %w", directory, b.name, err)
+		return nil, fmt.Errorf("read the directory %q of bucket %q: %w", directory, b.name, err)
 	}
-	return err == nil, nil
+	if err != nil {
+		header = nil
+	}
+	return header, nil
 }
 
 // fetchDirectoryPage returns one page of ListObjectsV2 with a delimiter, without the entries that lack prefix.
