@@ -17,6 +17,7 @@ An independent model-run review found that the argument holds for MinIO and for 
 | SeaweedFS, `D/x.versions/...` | The same, if the name `x` is known | As above with `--prefix D/x.versions/`. Otherwise open |
 | MinIO, `K/...` beside the keys `K` and `K/` | A prefix with the first characters of the name | `K/` is named, and the command fails |
 | MinIO, `K/...` beside `K` alone | None without the whole key, or the whole name of a further directory | Open |
+| versitygw 1.8, `D/.sgwtmp` and `D/.sgwtmp/...` | The same ([F1648](f1648-import-misses-sgwtmp.md)) | Open |
 
 - **Fix.** A last pass, `directoryWalk`, lists the source with a delimiter, and asks each directory for its `.uploads`. It omits the directories of multipart uploads. It ends at the first directory that has keys and fails a HEAD, because that store has no real directories. The `Server` header was rejected for that decision, because a proxy can replace it.
 - **What failed.** A `start-after` that equals the prefix: with a delimiter, SeaweedFS removes its final slash. The prefix and the byte 1: `rclone serve s3` repeats that byte as invalid XML, so an import with `--prefix x.versions/` failed. The prefix and a space skipped keys (F1602).
