@@ -144,3 +144,20 @@ Packets thus do depend on the machine's load, and a comparison of small gets nee
 
 The requests show no cost beyond the noise. The new version's third run, with the high p99, was not traced; its virtual cores waited 9 s for the host.
 The runs of the split included the open loop too. The host delayed three of those six by over 100 CPU seconds, and their get p99 was 106 ms on 275d141b, and 24 and 80 ms on c9276ab9. The other three had 7.7 and 8.9 ms, against 9.3.
+
+## The cost of the fixes up to 9319b055
+
+The same method, three runs each. The split ran without the open loop.
+
+| | 275d141b | 9319b055 |
+|---|---|---|
+| CPU ms per put | 4.01, 3.64, 3.59 | 3.54, 3.93, 4.00 |
+| Per get | 1.16, 1.16, 1.12 | 1.10, 1.13, 1.14 |
+| Per delete | 1.30, 1.40, 1.29 | 1.20, 1.36, 1.34 |
+| Puts per second | 2,402, 2,519, 2,545 | 2,641, 2,307, 2,272 |
+| Collected objects per second | 3,999, 3,717, 3,769 | 7,304, 6,589, 6,715 |
+| Open-loop get p99, ms | 9.9, 9.7, 8.6 | 7.6, 8.0, 8.4 |
+| Open-loop put p99, ms | 32.3, 36.5, 21.4 | 22.1, 22.2, 31.4 |
+| Capped split, s | 14.0, 14.3, 13.5 | 11.9, 13.1, 12.3 |
+
+The median rate of puts is 8% lower, but the ranges overlap, and three runs do not tell that from noise. The split takes 0.88 times as long.

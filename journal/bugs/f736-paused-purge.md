@@ -23,3 +23,8 @@ Either half alone fails a test: the check leaves those 10 s, and the condition l
 **Tests.** `TestPausedPurgeDeletesNoLaterWrite` pauses at each point up to the sending of the call. `TestPausedPurgeDeletesNothingAfterAResumption`, `TestPurgeKeepsTheCurrentVersionAboveALockedOne`.
 
 **Cost.** One read of the root per call of a purge. An unlocked current version stays until the lock below it ends, and is reported with the locked ones.
+
+## The script's timeouts
+
+`paused_purge_deletes_later_writes.py` twice had no verdict, because a request was still refused 60 s after it should have changed. A copy with longer delays before the pause did that in 2 of 2 runs.
+There the purge had deleted everything and revoked the keys, and was paused before its exit. The script then waited for a revoked key to work. That is a race of the script. The two original runs kept no log.
