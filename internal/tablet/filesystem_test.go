@@ -135,28 +135,48 @@ func (full *fullFS) Remove(name string) error {
 	return err
 }
 
+// ReuseForWrite injects errors into the recycled file, which errorfs.FS returns unwrapped.
+func (full *fullFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := full.FS.ReuseForWrite(oldName, newName, category)
+	if err != nil {
+		return nil, err
+	}
+	return errorfs.WrapFile(file, errorfs.InjectorFunc(full.checkSpace)), nil
+}
+
+func (full *fullFS) checkSpace(operation errorfs.Op) error {
+	if full.isFull.Load() && needsSpace(operation) {
+		return syscall.ENOSPC
+	}
+	return nil
+}
+
 func (full *fullFS) injectErrors() vfs.FS {
-	return errorfs.Wrap(full, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if full.isFull.Load() && needsSpace(operation) {
-			return syscall.ENOSPC
-		}
-		return nil
-	}))
+	return errorfs.Wrap(full, errorfs.InjectorFunc(full.checkSpace))
 }
 
 func TestReserveLetsWritesCommitOnAFullFileSystem(t *testing.T) {
 	t.Parallel()
-	full := &fullFS{FS: vfs.NewMem()}
-	c := startCluster(t, 1, 1, HostOptions{Retention: time.Second, FileSystem: full.injectErrors()})
-	reserve := c.nodes[0].host.maintainer.reserve
-	for count := int64(1); count <= reserveFileCount+2; count++ {
-		waitUntil(t, "the reserve is complete", func() bool {
-			_, err := full.Stat(reserve.getPath(reserveFileCount - 1))
-			return err == nil
+	for name, flushCount := range map[string]int64{"new log": 0, "recycled log": 3} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			full := &fullFS{FS: vfs.NewMem()}
+			c := startCluster(t, 1, 1, HostOptions{Retention: time.Second, FileSystem: full.injectErrors()})
+			host := c.nodes[0].host
+			for index := range flushCount {
+				c.requireCall(incrementMethod, "flushed", index+1)
+				require.NoError(t, host.database.Flush())
+			}
+			for count := int64(1); count <= reserveFileCount+2; count++ {
+				waitUntil(t, "the reserve is complete", func() bool {
+					_, err := full.Stat(host.maintainer.reserve.getPath(reserveFileCount - 1))
+					return err == nil
+				})
+				full.isFull.Store(true)
+				c.requireCall(incrementMethod, "key", count)
+				require.False(t, full.isFull.Load())
+			}
 		})
-		full.isFull.Store(true)
-		c.requireCall(incrementMethod, "key", count)
-		require.False(t, full.isFull.Load())
 	}
 }
 
