@@ -35,6 +35,7 @@ func TestContentsStayUsableAfterTheirKeysMove(t *testing.T) {
 		"versions":    testLockedVersions, "pins": testDownloadOfDeletedContent,
 		"packing":   testPackingOfForeignContents,
 		"lifecycle": testExpiryOfForeignContents,
+		"locate":    testLocateDuringTransfers,
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := &transferCluster{testCluster: new(*shared.testCluster), core: shared.core, bucket: name}
@@ -101,6 +102,27 @@ func testBodiesAcrossTransfers(c *transferCluster) {
 	require.NoError(c.t, err)
 	require.EqualValues(c.t, len(first)+len(second), c.collectGarbage().LogicalBytes)
 	c.requireContent("key", minio.GetObjectOptions{}, second)
+}
+
+// F1681.
+func testLocateDuringTransfers(c *transferCluster) {
+	require.NoError(c.t, c.putAcross("key", generateContent(1, 8*rowSize), minio.PutObjectOptions{}, func() {}))
+	var isFinished atomic.Bool
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	defer isFinished.Store(true)
+	for range 6 {
+		readers.Go(func() {
+			for !isFinished.Load() {
+				if _, err := c.admin.LocateObject(c.ctx, c.bucket, "key", ""); !assert.NoError(c.t, err) {
+					return
+				}
+			}
+		})
+	}
+	for range 2 * transferTabletCount {
+		c.moveBucket()
+	}
 }
 
 func testUploadsAcrossTransfers(c *transferCluster) {

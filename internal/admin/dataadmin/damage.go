@@ -22,7 +22,7 @@ import (
 const (
 	// damageConcurrency bounds the calls to the tablets of a hashed range.
 	damageConcurrency = 32
-	// batchPollInterval is the wait for a transfer that has refused a scan.
+	// batchPollInterval is the wait for a transfer that has refused a scan or a lookup.
 	batchPollInterval = 20 * time.Millisecond
 )
 

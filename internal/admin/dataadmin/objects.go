@@ -2,8 +2,10 @@ package dataadmin
 
 import (
 	"context"
+	"errors"
 
 	"restripe/internal/admin/adminconn"
+	"restripe/internal/base/clock"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/redundancy"
@@ -11,6 +13,7 @@ import (
 	"restripe/internal/metadata/bucketmeta"
 	"restripe/internal/metadata/volumemeta"
 	"restripe/internal/shard"
+	"restripe/internal/tablet"
 )
 
 // ObjectHealth is a version of a key with the health of its worst row.
@@ -65,19 +68,13 @@ func (client *Client) LocateObject(
 	if err != nil {
 		return nil, err
 	}
-	bucket, err := adminconn.CallRoot(ctx, client.Conn, bucketmeta.GetBucket, bucketName)
-	if err != nil {
-		return nil, err
-	}
-	router, id := client.Cluster.Router, bucket.SelectTablet(key)
-	response, err := metadata.GetObject.Call(ctx, router, id,
-		metadata.GetRequest{ObjectAddress: metadata.ObjectAddress{Bucket: bucket.ID, Key: key}, VersionID: versionID})
+	response, id, err := client.fetchVersion(ctx, bucketName, key, versionID)
 	if err != nil {
 		return nil, err
 	} else if response.Object.IsDeleteMarker {
 		return nil, metadata.NewMarkerError(key, versionID)
 	}
-	id = response.Object.GetHome(id)
+	router, id := client.Cluster.Router, response.Object.GetHome(id)
 	location, health := &ObjectLocation{Tablet: uint32(id), Rows: []RowLocation{}}, redundancy.Health{
 		FaultTolerance: clusterMap.Settings.Code.ParitySlots,
 	}
@@ -111,6 +108,24 @@ func (client *Client) LocateObject(
 		health.FaultTolerance, "",
 	}
 	return location, err
+}
+
+// fetchVersion also returns the tablet that owns key. It waits for a transfer of key until ctx ends.
+func (client *Client) fetchVersion(
+	ctx context.Context, bucketName, key string, versionID metadata.VersionID,
+) (metadata.GetResponse, tablet.ID, error) {
+	for {
+		bucket, err := adminconn.CallRoot(ctx, client.Conn, bucketmeta.GetBucket, bucketName)
+		if err != nil {
+			return metadata.GetResponse{}, 0, err
+		}
+		id := bucket.SelectTablet(key)
+		response, err := metadata.GetObject.Call(ctx, client.Cluster.Router, id,
+			metadata.GetRequest{ObjectAddress: metadata.ObjectAddress{Bucket: bucket.ID, Key: key}, VersionID: versionID})
+		if !errors.Is(err, metadata.ErrKeyMoved) || clock.Sleep(ctx, batchPollInterval) != nil {
+			return response, id, err
+		}
+	}
 }
 
 // probeAndSyncMap returns a map that reflects a probe of every node, and has the unresponsive ones as down.
