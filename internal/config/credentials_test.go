@@ -3,10 +3,12 @@ package config
 import (
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"restripe/internal/rpc"
 )
@@ -94,4 +96,39 @@ func TestListFilesChecksThatALinkedFileCanBeReplaced(t *testing.T) {
 	require.NoError(t, os.Rename(filepath.Join(directory, "admin-backup.pem"), adminPath))
 	_, err = issuer.ListFiles()
 	require.ErrorContains(t, err, "cannot replace the target of the symbolic link "+adminPath)
+}
+
+// F1680.
+func TestListFilesSkipsALinkToAReadOnlyMountPoint(t *testing.T) {
+	// The thread has the mount namespace, and ends with the test.
+	runtime.LockOSThread()
+	if err := unix.Unshare(unix.CLONE_NEWNS); err != nil {
+		t.Skipf("needs a mount namespace: %v", err)
+	}
+	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, ""); err != nil {
+		t.Skipf("needs the right to mount: %v", err)
+	}
+	directory, targetPath := t.TempDir(), filepath.Join(t.TempDir(), "operator.pem")
+	require.NoError(t, IssueCredentials(directory, nil))
+	encoded, err := os.ReadFile(GetCredentialsPath(directory, AdminName))
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(targetPath, encoded, 0o600))
+	require.NoError(t, os.Symlink(targetPath, filepath.Join(directory, "operator.pem")))
+	issuer, err := LoadIssuer(directory)
+	require.NoError(t, err)
+	files, err := issuer.ListFiles()
+	require.NoError(t, err)
+	require.Len(t, files, 2)
+
+	if err := unix.Mount(targetPath, targetPath, "", unix.MS_BIND, ""); err != nil {
+		t.Skipf("needs a bind mount: %v", err)
+	}
+	defer func() { require.NoError(t, unix.Unmount(targetPath, 0)) }()
+	if err := unix.Mount("", targetPath, "", unix.MS_BIND|unix.MS_REMOUNT|unix.MS_RDONLY, ""); err != nil {
+		t.Skipf("needs a read-only bind mount: %v", err)
+	}
+	files, err = issuer.ListFiles()
+	require.NoError(t, err)
+	require.Len(t, files, 1)
+	require.Contains(t, files, GetCredentialsPath(directory, AdminName))
 }

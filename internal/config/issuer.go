@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 
 	"github.com/google/renameio/v2"
+	"golang.org/x/sys/unix"
 
 	"restripe/internal/base/statefile"
 	"restripe/internal/rpc"
@@ -220,8 +221,12 @@ func (issuer *Issuer) collectFiles(directory string, files map[string]*rpc.Crede
 	})
 }
 
-// checkReplacement fails if WriteSecretFile could not create its temporary file for path.
+// checkReplacement fails if WriteSecretFile could not create its temporary file for path, or if path is mounted read-only.
 func checkReplacement(path string) error {
+	var status unix.Statfs_t
+	if unix.Statfs(path, &status) == nil && status.Flags&unix.ST_RDONLY != 0 {
+		return fmt.Errorf("%s: %w", path, unix.EROFS)
+	}
 	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)))
 	if err != nil {
 		return err
