@@ -6,5 +6,5 @@
 - **Fix.** The gateway renews it during the rewrite, with `metadata.RenewTicket` (level 5), which changes only a ticket that exists.
 - **Rejected.** Repeating `CreateTicket` needs no level, but can restore a ticket that a commit or abort has consumed, so that the home gets two decisions.
 - **Cost.** One transaction per 5 s of such a rewrite. `gc --wait` waits for its end, and can reach its timeout.
-- **Open.** Below level 5 the ticket still expires, and the client has to repeat the PUT. No test shows that.
+- **Open.** Below level 5 the ticket still expires, and the client has to repeat the PUT. `f1607_rewrite_of_a_moved_key_below_level_5.py` in `test/openbugs` shows that.
 - **Tests.** `TestRanges/RewriteOfMovedKey`, `TestForeignContentRaces/renewal_of_a_ticket`. The script passes.

@@ -23,7 +23,7 @@ const (
 )
 
 var shouldRunScripts = flag.Bool("open-bugs", false,
-	"run the scripts, as root, with python3, boto3, nft, ip, strace, faketime and minio")
+	"run the scripts, as root, with python3, boto3, nft, ip, strace, faketime, minio, weed and RELEASED_RESTRIPE_BINARY")
 
 func TestOpenBugs(t *testing.T) {
 	if !*shouldRunScripts {
