@@ -142,7 +142,7 @@ func TestImportFindsKeysThatRecursiveListingsHide(t *testing.T) {
 			answerDirectories, etag := run.intercept, `"d41d8cd98f00b204e9800998ecf8427e-0"`
 			run.intercept = func(request *http.Request, response *httptest.ResponseRecorder) {
 				answerDirectories(request, response)
-				if request.Method == http.MethodHead && strings.HasSuffix(request.URL.Path, "/") {
+				if request.Method == http.MethodHead && strings.HasSuffix(request.URL.Path, "/.uploads/") {
 					response.Header().Set("ETag", etag)
 				}
 			}
@@ -153,6 +153,30 @@ func TestImportFindsKeysThatRecursiveListingsHide(t *testing.T) {
 				failures := run.requireFailure("that it does not list", flags...).Failures
 				require.Len(t, failures, 1)
 				require.Equal(t, "d/.uploads/", failures[0].Key)
+			}
+		}},
+		// F1682.
+		{"listed directory that is an object", "", func(t *testing.T, run mockImport) {
+			run.emulateDirectories()
+			answerDirectories, etag := run.intercept, `"d41d8cd98f00b204e9800998ecf8427e-0"`
+			run.intercept = func(request *http.Request, response *httptest.ResponseRecorder) {
+				if strings.HasSuffix(request.URL.Path, "/marker/") {
+					return
+				}
+				answerDirectories(request, response)
+				if request.Method == http.MethodHead && strings.HasSuffix(request.URL.Path, "/reports/2026/") {
+					response.Header().Set("ETag", etag)
+				}
+			}
+			for _, key := range []string{"marker/", "marker/key", "reports/2026/summary"} {
+				run.addVersion(key, "")
+			}
+			run.requireExactCopy()
+			etag = `"3bb2feb7e61258b373ac25b4a937fcc9"`
+			for _, flags := range [][]string{nil, {"--verify"}} {
+				failures := run.requireFailure("that it does not list", flags...).Failures
+				require.Len(t, failures, 1)
+				require.Equal(t, "reports/2026/", failures[0].Key)
 			}
 		}},
 		{"listed marker of a directory named .uploads", "", func(_ *testing.T, run mockImport) {

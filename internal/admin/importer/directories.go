@@ -98,15 +98,18 @@ func (walk *directoryWalk) visitPrefix(ctx context.Context, prefix string) error
 	return walk.visitPrefix(ctx, hidden)
 }
 
-// reportDirectoryObject fails the key hidden, a directory that the listing of its parent omits, if it is also an object.
-// In SeaweedFS that is a directory marker, or the object without the final slash. Its other directories have ETags of 0 parts.
+// hasObjectETag reports whether the directory with header is also an object. In SeaweedFS that is a directory marker, or
+// the object without the final slash. Its other directories have ETags of 0 parts.
+func hasObjectETag(header http.Header) bool {
+	etag := trimETag(header.Get("ETag"))
+	return etag != "" && !strings.HasSuffix(etag, "-0")
+}
+
+// reportDirectoryObject fails the key hidden, a directory that no listing has as a key, if it is also an object.
 func (walk *directoryWalk) reportDirectoryObject(ctx context.Context, hidden string) error {
 	header, err := walk.source.fetchDirectoryHeader(ctx, hidden)
-	if err != nil {
+	if err != nil || !hasObjectETag(header) {
 		return err
-	}
-	if etag := trimETag(header.Get("ETag")); etag == "" || strings.HasSuffix(etag, "-0") {
-		return nil
 	}
 	// A store that answers a HEAD of any directory may give each an ETag.
 	if isStored, err := walk.source.hasDirectory(ctx, hidden+"absent/"); err != nil || isStored {
@@ -152,18 +155,36 @@ func (walk *directoryWalk) visitSubdirectory(ctx context.Context, directory stri
 	if walk.isFlatNamespace.Load() {
 		return nil
 	}
-	isStored, err := walk.source.hasDirectory(ctx, directory)
+	header, err := walk.source.fetchDirectoryHeader(ctx, directory)
 	if err != nil {
 		return err
 	}
-	if isStored {
-		return walk.visitPrefix(ctx, directory)
+	if header != nil {
+		if err := walk.visitPrefix(ctx, directory); err != nil || !hasObjectETag(header) {
+			return err
+		}
+		return walk.reportUnlistedDirectoryObject(ctx, directory)
 	}
 	page, err := walk.source.fetchDirectoryPage(ctx, directory, "")
 	if len(page.listEntries()) > 0 {
 		walk.isFlatNamespace.Store(true)
 	}
 	return err
+}
+
+// reportUnlistedDirectoryObject follows visitPrefix of directory. If a listing has that key, it is copied or has failed by then.
+func (walk *directoryWalk) reportUnlistedDirectoryObject(ctx context.Context, directory string) error {
+	if _, hasFailed := walk.failedKeys.Load(directory); hasFailed || walk.isFlatNamespace.Load() {
+		return nil
+	}
+	copied, err := walk.target.fetchHistory(ctx, directory)
+	if err != nil {
+		return walk.recordOutcome(ctx, directory, err)
+	}
+	if copied != nil {
+		return nil
+	}
+	return walk.reportDirectoryObject(ctx, directory)
 }
 
 // visitKeyIfMissing takes the current version of a source's key, without its ID.
