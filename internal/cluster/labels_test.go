@@ -37,3 +37,20 @@ func TestRacksThatDifferInLetterCaseAreOneRack(t *testing.T) {
 		require.Nil(t, restarted.UnconfirmedLabels, name)
 	}
 }
+
+// F1670. The node has stored the confirmation of other labels than those of the backup.
+func TestRestoreKeepsConfirmedLabelsWhateverTheFileNames(t *testing.T) {
+	backup := NodeInfo{ID: 1, Rack: "r0", Cohort: "old"}
+	for _, confirmed := range []NodeLabels{{Rack: "r1", Cohort: "old"}, {Rack: "r0", Cohort: "new"}} {
+		for _, configured := range []NodeLabels{confirmed, {Rack: "r2", Cohort: "other"}, backup.GetLabels()} {
+			node := Node{NodeInfo: backup, IsAbsentSinceRestore: true}
+			node.SetInfo(NodeInfo{ID: 1, Rack: configured.Rack, Cohort: configured.Cohort, ConfirmedLabels: confirmed})
+			require.Equal(t, confirmed, node.GetLabels(), configured)
+			if configured == confirmed {
+				require.Nil(t, node.UnconfirmedLabels)
+			} else {
+				require.Equal(t, &configured, node.UnconfirmedLabels)
+			}
+		}
+	}
+}
