@@ -92,7 +92,7 @@ func (client *Client) planDrain(ctx context.Context, selected selection, allowsO
 	reasons := slices.Concat(
 		listWriteRefusals(draining),
 		listPlacementRefusals(selected.Map, selected.listIDs(), cluster.NewDrainChange(allowsOtherCohorts)),
-		listToleranceRefusals(selected.Map, draining),
+		listToleranceRefusals(selected.Map, draining), listUnconfirmedRackRefusals(selected.Map, draining),
 		listSpaceRefusals(draining, usage), roleReasons,
 	)
 	if cohortReasons := listCohortRefusals(selected, usage, allowsOtherCohorts); len(cohortReasons) > 0 {
@@ -133,6 +133,18 @@ func listToleranceRefusals(before, draining *cluster.Map) []string {
 		return []string{err.Error()}
 	}
 	return nil
+}
+
+// listUnconfirmedRackRefusals refuses a drain after which only the recorded racks would count. The other checks use the
+// racks of draining, so they would miss the loss of an unconfirmed one.
+func listUnconfirmedRackRefusals(before, draining *cluster.Map) []string {
+	if !draining.HasTooFewConfiguredRacks() || before.HasTooFewConfiguredRacks() {
+		return nil
+	}
+	return []string{
+		"the other nodes may not survive the loss of an unconfirmed rack (first correct the files that " +
+			"`restripe status` names, or run `restripe node confirm`)",
+	}
 }
 
 func listSpaceRefusals(clusterMap *cluster.Map, usage reporting.UsageReport) []string {

@@ -10,6 +10,7 @@ import (
 	"restripe/internal/admin/adminconn"
 	"restripe/internal/admin/describe"
 	"restripe/internal/base/errkind"
+	"restripe/internal/base/release"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/reconfig"
@@ -62,6 +63,28 @@ func TestDrainKeepsRackToleranceOfNewVolumes(t *testing.T) {
 		before.Config = reconfig.RaiseFailureDomain(before)
 		draining.Config = before.Config
 		require.Len(t, listToleranceRefusals(before, draining), expectedCount, racks)
+	}
+}
+
+// F1671. configured has the rack in each server's file. The last drainCount servers drain.
+func TestDrainKeepsToleranceOfUnconfirmedRacks(t *testing.T) {
+	const recorded = "aaabbbcccddd"
+	for _, testCase := range []struct {
+		configured                string
+		drainCount, expectedCount int
+	}{{"abbbbbcccddd", 3, 1}, {"abbbbbcccddd", 2, 0}, {recorded, 3, 0}, {"zzzzzzzzzzzz", 3, 0}} {
+		before := newDrainingMap(recorded)
+		before.FormatVersion = release.Level5
+		for id, node := range before.Nodes {
+			info := node.NodeInfo
+			info.Rack = testCase.configured[id-1 : id]
+			node.SetInfo(info)
+			node.Intent = cluster.NodeIntent{}
+			before.Nodes[id] = node
+		}
+		drainingIDs := []topology.NodeID{12, 11, 10}[:testCase.drainCount]
+		draining := before.PreviewNodes(drainingIDs, cluster.NewDrainChange(false))
+		require.Len(t, listUnconfirmedRackRefusals(before, draining), testCase.expectedCount, testCase)
 	}
 }
 
