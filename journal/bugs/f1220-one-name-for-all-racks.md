@@ -7,4 +7,4 @@
 - **Fix.** If the joined racks have no placement for the narrowest write of a policy, and the recorded ones have, the recorded racks count and `status` is degraded. The rule depends only on the present map.
 - **Why that is safe enough.** A wrong name and a real move of all hosts into one rack give the same map. The first is within the tolerance. The second leaves fewer than the 5 racks that the guarantees assume, so that the loss of that rack takes the earlier data too.
 - **Cost.** After such a real move, writes are acknowledged although they do not survive the rack, until `node confirm`. Valid renamings beside the wrong one are ignored meanwhile, too. Each change of the map's configuration now visits all nodes twice. It was not timed.
-- **Tests.** `TestJoinThatPreventsWritesIsIgnored` and `TestOneNameForAllRacksRefusesNoWrite`. The script passes.
+- **Tests.** `TestJoinThatPreventsWritesIsIgnored` and `TestOneNameForAllRacksRefusesNoWrite`. The script passes. `test/openbugs/testdata/placement/f1220_*.py` is an expected failure for the cost.

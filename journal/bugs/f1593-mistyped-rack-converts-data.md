@@ -5,5 +5,5 @@
 - **Cause.** The relocation took nodes of any cohort to satisfy the joined rack, and a shared volume takes the more durable policy.
 - **Fix.** A volume that survives the recorded racks is relocated only within its primary cohort.
 - **Cost.** If the files are right, such a volume does not survive the joined rack until the confirmation. `status` is degraded meanwhile, as without the other cohort.
-- **Limit.** A repair and a new volume still prefer the joined rack to their cohort. That was read in the code, and not run.
+- **Open.** A repair still prefers the joined rack to its cohort, and so do [an added parity and a new volume](f1672-added-parity-beside-a-mistyped-rack.md). `test/openbugs/testdata/placement/f1593_*.py` is an expected failure for the repair.
 - **Test.** `TestJoinedRackRelocatesNoSlotToAnotherCohort`. The script passes.
