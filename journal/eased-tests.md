@@ -74,3 +74,15 @@ A third model-run review compared these with their versions before the fixes of 
 | `TestCohortsJoinAndLeaveARebalanceSeparately` | Its set-up became a function | The assertions are the same |
 
 No Go test was deleted or renamed with those fixes. Seven expected failures were deleted: F1384, F1410, F1420, F1430 and F1461 to F1463. Each of those scripts passed once, unchanged.
+
+## Other changed tests
+
+Model-run reviews read these changes.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestCollectionReportsFilesThatNodesCannotDelete` | Bytes stay only while punches fail too (F34) | Stricter |
+| `TestProtectionRecordIsStoredOnAFullDisk` | The record grows within its padding (F1331) | Stricter |
+| `TestDrainIsBlockedWithTheReason` | It calls `Decide` again | Stricter, but without the paused conversion of 275d141b |
+| `TestOversizedSnapshotDiscardsDataOnlyFromLevel5` | A safety assertion had become K18's expected failure | Misleading. The assertion is back |
+| The power losses during transfers, and the pins of a download | A wait for a packed row, and a slow reader instead of an idle one (F1450, F1480) | As strict |

@@ -9,6 +9,7 @@
 **Fix.** If the HEAD of any subdirectory has an object's ETag, and its key is neither in the cluster nor has failed once the walk has visited it, both commands fail that key.
 
 **Open.** An empty object with a content type is copied as `K/`. Its listing entry, and the status, ETag, size and type of its HEAD, are those of a directory marker with that type, so a report would also fail the markers. `f1682_import_takes_an_empty_object_for_a_marker.py` in `test/openbugs` shows that.
+A test of the fix saw three more cases that exit with 0, and wrote no script for them: the marker `K/` is written after `K` and `K/x`; `K` or `.uploads` has a subdirectory with the probe's name `absent`; and `K` ends in `.versions`.
 
 **Test.** The scenario "listed directory that is an object" of `TestImportFindsKeysThatRecursiveListingsHide`. The original script passes.
 
