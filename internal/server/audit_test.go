@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
@@ -76,9 +77,8 @@ func TestNewMethodGetsOneEventPerSuccessfulCall(t *testing.T) {
 	for _, id := range []tablet.ID{metadata.RootTablet, otherTablet} {
 		require.NoError(t, tablet.Bootstrap(t.Context(), endpoint.Client, id, []topology.Peer{endpoint.Peer}))
 	}
-	router := routing.NewRouter(endpoint.Client, func(tablet.ID) []topology.Peer {
-		return []topology.Peer{endpoint.Peer}
-	})
+	listPeers := func(tablet.ID) []topology.Peer { return []topology.Peer{endpoint.Peer} }
+	router := routing.NewRouter(endpoint.Client, listPeers)
 
 	const method tablet.Method[string, uint64] = "test.Change"
 	changeKey, headKey := []byte("change"), []byte{0xe1}
@@ -122,6 +122,12 @@ func TestNewMethodGetsOneEventPerSuccessfulCall(t *testing.T) {
 	_, err = method.Call(t.Context(), router, otherTablet, "other tablet")
 	require.NoError(t, err)
 	expected = append(expected, `alice {"value":"other tablet"}`)
+
+	// F1694: the first attempt of a router that has no time is refused, and repeated.
+	require.Eventually(t, host.GetLeader(otherTablet).GetClock().HasTime, time.Minute, time.Millisecond)
+	_, err = method.Call(t.Context(), routing.NewRouter(endpoint.Client, listPeers), otherTablet, "new router")
+	require.NoError(t, err)
+	expected = append(expected, `alice {"value":"new router"}`)
 
 	page, err := audit.ListEvents.Call(t.Context(), router, metadata.RootTablet, audit.Query{})
 	require.NoError(t, err)

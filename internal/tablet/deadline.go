@@ -70,6 +70,15 @@ func (transaction *Transaction) RequireUnchangedSinceCall(key []byte) error {
 	return err
 }
 
+// RequireKnownAge fails for a handler's attempt that has no deadline, as its Update would. The caller then repeats it
+// with one.
+func RequireKnownAge(handlerCtx context.Context) error {
+	if deadline, _ := handlerCtx.Value(deadlineKey{}).(wire.Deadline); deadline == expiredDeadline {
+		return errLate.Errorf("the request has no deadline")
+	}
+	return nil
+}
+
 // getDeadline returns the deadline of an Update. One under a zero id has none: it is the leader's own work, or a step
 // of a handler that may run for long.
 func getDeadline(ctx context.Context, id RequestID) (deadline wire.Deadline) {

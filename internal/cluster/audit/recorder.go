@@ -47,6 +47,10 @@ func (recorder *Recorder) RunCall(
 	isRequired := recorder.getMode(call.Method, call.Caller) == RecordAlways
 	if leader.GetID() != metadata.RootTablet {
 		if isRequired {
+			// Each attempt has an event, so one that is certain to be repeated must end first.
+			if err := tablet.RequireKnownAge(ctx); err != nil {
+				return err
+			}
 			event := recorder.newEvent(leader, call)
 			if _, err := appendEventMethod.Call(ctx, recorder.cluster.Router, metadata.RootTablet, event); err != nil {
 				return err
