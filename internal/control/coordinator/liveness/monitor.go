@@ -308,10 +308,10 @@ func (m *Monitor) recordVerdicts(editor mapstore.Editor) {
 		if seen == nil || node.State == cluster.NodeReplaced {
 			continue
 		}
-		next := seen.applyEvidence(node, editor.GetRepairDelay(node))
+		next := seen.applyEvidence(node, editor.GetRepairDelay(node), editor.FormatVersion)
 		if editor.HasRackConflict(next) {
 			seen = m.observeRackConflict(node)
-			next = seen.applyEvidence(recordRackConflict(node, next), editor.GetRepairDelay(node))
+			next = seen.applyEvidence(recordRackConflict(node, next), editor.GetRepairDelay(node), editor.FormatVersion)
 		} else if next.State == cluster.NodeUp {
 			delete(m.conflictedAt, id)
 		}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"restripe/internal/base/release"
 	"restripe/internal/cluster"
 	"restripe/internal/control/coordinator/mapstore"
 )
@@ -94,7 +95,7 @@ func (seen *observation) hasAnsweredSince(since time.Time) bool {
 }
 
 // applyEvidence measures the repair delay between failed probes, so a pause of the probers makes no node lost.
-func (seen *observation) applyEvidence(node cluster.Node, repairDelay time.Duration) cluster.Node {
+func (seen *observation) applyEvidence(node cluster.Node, repairDelay time.Duration, level release.Level) cluster.Node {
 	switch {
 	case seen.isDown && !seen.confirmedAt.IsZero() && seen.getOutageDuration() >= repairDelay:
 		node.State, node.DownReason = cluster.NodeLost, seen.failure.Reason
@@ -105,7 +106,7 @@ func (seen *observation) applyEvidence(node cluster.Node, repairDelay time.Durat
 	case seen.reply != nil && node.Mounts.HasChanged(seen.reply.UncheckedMounts):
 		// The registration refuses this disk, so it must neither replace the recorded mounts nor be audited.
 	case seen.failedAt.IsZero() && seen.reply != nil:
-		return mapstore.ApplyInfo(node, seen.reply.Info)
+		return mapstore.ApplyInfo(node, seen.reply.Info, level)
 	}
 	return node
 }

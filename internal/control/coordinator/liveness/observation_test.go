@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/base/release"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/control/coordinator/mapstore"
@@ -76,7 +77,7 @@ func TestObservationVerdict(t *testing.T) {
 			seen.addResult(entry.from, time.Unix(int64(entry.startSecond), 0), result)
 		}
 		require.Equal(t, testCase.expected,
-			seen.applyEvidence(cluster.Node{State: cluster.NodeUp, Epoch: 1}, repairDelay).State, name)
+			seen.applyEvidence(cluster.Node{State: cluster.NodeUp, Epoch: 1}, repairDelay, release.Level5).State, name)
 	}
 }
 
@@ -95,7 +96,7 @@ func TestEpochRisesOnlyAfterRestartOrFailedDiskCheck(t *testing.T) {
 		"restarted between probes":   {cluster.NodeUp, cluster.NodeInfo{Incarnation: 8}, 4, 4},
 		"unreported failure of disk": {cluster.NodeUp, cluster.NodeInfo{Incarnation: 7, DiskFailureCount: 1}, 4, 4},
 	} {
-		next := mapstore.ApplyInfo(cluster.Node{NodeInfo: recorded, State: testCase.state, Epoch: 3}, testCase.info)
+		next := mapstore.ApplyInfo(cluster.Node{NodeInfo: recorded, State: testCase.state, Epoch: 3}, testCase.info, release.Level5)
 		require.Equal(t, cluster.NodeUp, next.State, name)
 		require.Equal(t, testCase.expectedEpoch, next.Epoch, name)
 		require.Equal(t, testCase.expectedGeneration, next.GetGeneration(), name)

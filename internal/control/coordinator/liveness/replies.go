@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"restripe/internal/base/clock"
+	"restripe/internal/base/release"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
@@ -155,9 +156,10 @@ func (m *Monitor) ListUnconfirmedNodes(
 	defer m.mutex.Unlock()
 	for _, node := range nodes {
 		seen := m.observations[node.ID]
+		// The epoch is the same at any level.
 		if !seen.hasAnsweredSince(since) {
 			unresponsive = append(unresponsive, node.ID)
-		} else if mapstore.ApplyInfo(node, seen.reply.Info).Epoch != node.Epoch {
+		} else if mapstore.ApplyInfo(node, seen.reply.Info, release.Level5).Epoch != node.Epoch {
 			restarted = append(restarted, node.ID)
 		}
 	}

@@ -92,7 +92,7 @@ func recordGatewayDepartures(editor Editor) {
 const spaceChangeFraction = 8
 
 // ApplyInfo returns the record of a node that has answered with info.
-func ApplyInfo(node cluster.Node, info cluster.NodeInfo) cluster.Node {
+func ApplyInfo(node cluster.Node, info cluster.NodeInfo, level release.Level) cluster.Node {
 	switch {
 	// A node that was never listed has epoch 0. The record of a replaced one may lack its description.
 	case node.Epoch == 0 || node.State == cluster.NodeReplaced || node.Incarnation != info.Incarnation ||
@@ -109,8 +109,22 @@ func ApplyInfo(node cluster.Node, info cluster.NodeInfo) cluster.Node {
 		!info.HasRole(config.RoleStorage) && !node.Intent.IsDraining
 	// Only ClaimName changes a name, so that no two nodes have the same.
 	info.Name = cmp.Or(node.Name, info.Name)
+	info.ConfirmedLabels = selectConfirmedLabels(node, info, level)
 	node.SetInfo(info)
 	return node
+}
+
+// selectConfirmedLabels limits the stored labels of a node whose file agrees with its record. Either the file or those
+// labels are then outdated. Only a rack conflict, which needs release.Level5, is safe in both cases.
+func selectConfirmedLabels(node cluster.Node, info cluster.NodeInfo, level release.Level) cluster.NodeLabels {
+	switch {
+	case node.GetLabels() != info.GetLabels():
+		return info.ConfirmedLabels
+	case level >= release.Level5 && node.IsAbsentSinceRestore && info.ConfirmedLabels.Rack != "":
+		return cluster.NodeLabels{Rack: info.ConfirmedLabels.Rack, Cohort: node.Cohort}
+	default:
+		return cluster.NodeLabels{}
+	}
 }
 
 func hasAnySpaceChanged(recorded, actual cluster.NodeInfo) bool {

@@ -130,7 +130,7 @@ func ClaimName(editor mapstore.Editor, holders map[string]cluster.Node, info clu
 		}
 	}
 	node.Intent, node.FormerIntent = cmp.Or(node.Intent, node.FormerIntent), cluster.NodeIntent{}
-	next := mapstore.ApplyInfo(node, info)
+	next := mapstore.ApplyInfo(node, info, editor.FormatVersion)
 	next.Name = info.Name
 	if editor.HasRackConflict(next) {
 		next = mapstore.MarkRackConflict(node, next)

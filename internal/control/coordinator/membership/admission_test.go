@@ -156,7 +156,7 @@ func TestChangedLabelsAwaitConfirmation(t *testing.T) {
 				return ClaimName(editor, mapstore.IndexNameHolders(editor.Map), info)
 			}).Nodes[id]
 			info.FreeBytes = 1 << 30
-			for _, node := range []cluster.Node{node, mapstore.ApplyInfo(node, info)} {
+			for _, node := range []cluster.Node{node, mapstore.ApplyInfo(node, info, release.Level5)} {
 				require.Equal(t, recorded.GetLabels(), node.GetLabels())
 				require.Equal(t, new(info.GetLabels()), node.UnconfirmedLabels)
 			}
@@ -168,7 +168,7 @@ func TestChangedLabelsAwaitConfirmation(t *testing.T) {
 				return confirmLabels(editor, map[topology.NodeID]cluster.NodeLabels{id: info.GetLabels()})
 			}).Nodes[id]
 			require.Equal(t, info.GetLabels(), node.GetLabels())
-			require.Nil(t, mapstore.ApplyInfo(node, info).UnconfirmedLabels)
+			require.Nil(t, mapstore.ApplyInfo(node, info, release.Level5).UnconfirmedLabels)
 		})
 	}
 }
@@ -230,7 +230,7 @@ func TestLossOfStorageRoleKeepsTheRequiredRackTolerance(t *testing.T) {
 	clusterMap.FailureDomain = placement.RackDomain
 	for id := topology.NodeID(1); id <= 15; id++ {
 		clusterMap.Nodes[id] = mapstore.ApplyInfo(cluster.Node{},
-			cluster.NodeInfo{ID: id, Rack: fmt.Sprint("r", int(id)%5), Roles: []config.Role{config.RoleStorage}})
+			cluster.NodeInfo{ID: id, Rack: fmt.Sprint("r", int(id)%5), Roles: []config.Role{config.RoleStorage}}, release.Level5)
 	}
 	info := clusterMap.Nodes[1].NodeInfo
 	info.Roles = []config.Role{config.RoleGateway}
@@ -238,7 +238,7 @@ func TestLossOfStorageRoleKeepsTheRequiredRackTolerance(t *testing.T) {
 		require.True(t, clusterMap.CanPlaceProfile(erasure.Profile{DataCount: 12, ParityCount: 3}), "after %d restarts",
 			restartCount)
 		info.Incarnation++
-		clusterMap.Nodes[1] = mapstore.ApplyInfo(clusterMap.Nodes[1], info)
+		clusterMap.Nodes[1] = mapstore.ApplyInfo(clusterMap.Nodes[1], info, release.Level5)
 	}
 }
 

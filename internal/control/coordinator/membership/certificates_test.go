@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/base/knownbug"
+	"restripe/internal/base/release"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
 	"restripe/internal/control/coordinator/mapstore"
@@ -87,7 +88,7 @@ func TestChangeOfRolesRevokesTheReplacedCertificate(t *testing.T) {
 					if report.isRestart {
 						info.Incarnation++
 					}
-					editor.UpdateNode(node, mapstore.ApplyInfo(node, info))
+					editor.UpdateNode(node, mapstore.ApplyInfo(node, info, release.Level5))
 					return nil
 				})
 			}
@@ -114,7 +115,7 @@ func reportOwnCertificate(t *testing.T, secondSerial rpc.SerialNumber) roottest.
 			node := editor.Nodes[1]
 			info := node.NodeInfo
 			info.Roles, info.CertificateSerial, info.CertificateHolder = storage, certificate.Serial, certificate.Holder
-			editor.UpdateNode(node, mapstore.ApplyInfo(node, info))
+			editor.UpdateNode(node, mapstore.ApplyInfo(node, info, release.Level5))
 			return nil
 		})
 	}
@@ -134,7 +135,7 @@ func TestReplacedCertificateOfARunningNodeIsNotRevoked(t *testing.T) {
 		node := editor.Nodes[2]
 		info := node.NodeInfo
 		info.CertificateSerial, info.CertificateHolder = "other", "second"
-		editor.UpdateNode(node, mapstore.ApplyInfo(node, info))
+		editor.UpdateNode(node, mapstore.ApplyInfo(node, info, release.Level5))
 		return nil
 	})
 	var violation error

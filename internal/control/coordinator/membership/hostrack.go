@@ -60,7 +60,7 @@ func checkJoinedMachine(editor mapstore.Editor, holders map[string]cluster.Node,
 	if !hasOtherRack || !hasOtherMachine {
 		return nil
 	}
-	node := mapstore.ApplyInfo(cluster.Node{}, info)
+	node := mapstore.ApplyInfo(cluster.Node{}, info, editor.FormatVersion)
 	return checkHostConflict(editor.PreviewMap().ApplyDelta(cluster.Delta{Nodes: []cluster.Node{node}}), node.ID)
 }
 

@@ -124,7 +124,7 @@ func TestNodeThatKeepsItsAddressOnAnotherMachineIsNoReboot(t *testing.T) {
 		// The other nodes answer the next probe.
 		current := f.MustEditMap(func(editor mapstore.Editor) error {
 			for id := topology.NodeID(2); id <= 4; id++ {
-				editor.UpdateNode(editor.Nodes[id], mapstore.ApplyInfo(editor.Nodes[id], f.initialMap.Nodes[id].NodeInfo))
+				editor.UpdateNode(editor.Nodes[id], mapstore.ApplyInfo(editor.Nodes[id], f.initialMap.Nodes[id].NodeInfo, release.Level5))
 			}
 			return nil
 		})

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/base/release"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/mapclient"
@@ -248,7 +249,7 @@ func TestQuarantineResumesForNodeThatGainsStorageRole(t *testing.T) {
 			} else {
 				fixture.MustEditMap(func(editor mapstore.Editor) error {
 					editor.ResumeQuarantineIfUnsurveyed(
-						mapstore.ApplyInfo(editor.Nodes[test.returning.ID], test.returning))
+						mapstore.ApplyInfo(editor.Nodes[test.returning.ID], test.returning, release.Level5))
 					return nil
 				})
 			}
