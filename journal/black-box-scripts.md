@@ -15,3 +15,8 @@ The earlier stand-ins for the second and third were weaker. One grew a tablet an
 
 A seed whose superblocks say that it has joined keeps `init` from creating a root, because a second root would sweep its shards. `init` then waited 2 minutes for a root that did not exist, and reported a missing leader.
 It now fails after the first call if no seed has a record or a replica of a root, and names the seed and the three remedies. If a seed knows a root, that may be electing, so `init` waits, with the same text.
+
+## Runs at the end of level 5's fixes
+
+- `control_cost_by_node_count.py` fails its bound of 1.5 on a6525f19 and on 275d141b, run side by side on 7 cores each. Their ratios are 1.4 and 1.5 for puts, 10.3 and 12.1 for packing, 2.5 and 3.0 for a split, and 3.9 and 2.2 for a merge. It needs an idle machine, and was not run alone. The other 7 scaling scripts pass.
+- F735's script once ended with an `AttributeError` in its HTTP client, on a busy machine, and passed when repeated. That was not traced.
